@@ -5,12 +5,11 @@
 #include "archive/messages.hpp"
 #include "concentrator/intake.hpp"
 #include "concentrator/region.hpp"
-#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
 
-// A concentrator's intake, which is given its frames by the test: devices take real sockets.
+// A concentrator's intake, which is given its frames by the test.
 struct PlainReader : QuietNode {
   PlainReader(node::Host& own_host, site::SitePtr its_site, std::uint32_t boot,
               const std::uint64_t& free_memory)
@@ -352,7 +351,7 @@ TEST(PlainFrames, OnAFullDiskNoneIsGivenUpWhileTheMachineHasFreeMemory) {
   EXPECT_EQ(site.count("backlog_full"), 0);
 }
 
-TEST(PlainFrames, DISABLED_OnAFullDiskNoneIsDroppedWhileHalfTheMemoryIsFree) {
+TEST(PlainFrames, OnAFullDiskNoneIsDroppedWhileHalfTheMemoryIsFree) {
   PlainSite site(2);
   site.free_memory = 192 << 20;
   set_banned(site, true);
@@ -370,8 +369,33 @@ TEST(PlainFrames, DISABLED_OnAFullDiskNoneIsDroppedWhileHalfTheMemoryIsFree) {
     site.free_memory -= ballast.size();
     if (count % 1000 == 0) site.region.world.run_for(1s);
   }
-  PROMISE();
   EXPECT_EQ(site.count("backlog_full"), 0);
+}
+
+TEST(PlainFrames, FailedSyncsAndAPowerCutLoseNone) {
+  PlainSite site(1);
+  site.stop_stores();
+  site.host().disk().sync_failure_chance = 0.5;
+  const std::vector<Slot> slots = site.stream(0s, 20s);
+  site.host().disk().sync_failure_chance = 0;
+  site.region.world.run_for(2s);
+  site.host().cut_power();
+  site.host().start();
+  site.start_stores();
+  EXPECT_TRUE(site.drain());
+  EXPECT_EQ(site.count("saved"), slots.size());
+}
+
+TEST(PlainFrames, ABurstPastItsStationsAllowanceWaitsOnTheDisk) {
+  PlainSite site(1);
+  const Instant now = site.region.world.now();
+  const Slot frames = rate.slots_in(12min);
+  for (Slot index = 0; index < frames; ++index) {
+    const Instant stamp = rate.time_of(rate.at_or_before(now - 13min) + index);
+    site.give(1, stamp, now - stamp);
+  }
+  EXPECT_TRUE(site.drain(5min));
+  EXPECT_EQ(site.count("saved"), frames);
 }
 
 TEST(PlainFrames, ThoseThatAreBehindByMoreThanTheRetentionTimeAreFiledByWhenTheyWereMade) {

@@ -29,12 +29,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     MERIDIAN_CHECK(verifier.verify(*configuration, record).has_value());
   };
   const auto ignore = [](const auto&) {};
-  std::optional<devices::StationSplit> split;
+  const std::vector<devices::WantedStation> wanted{{1}, {2}};
+  std::optional<devices::StationSplit> split(wanted);
   devices::Session session(
       1, c37118::FrameType::cfg2,
       {size % 2 == 0 ? std::function<void(ByteView)>(ignore) : nullptr,
        [&](const c37118::Configuration& stream) {
-         split.emplace(stream, std::vector<devices::WantedStation>{{1}, {2}}, ignore);
+         split.emplace(stream, wanted, ignore);
        },
        [&](const c37118::Header& header, ByteView frame, const devices::Arrival& arrival) {
          split.value().split(header, frame, arrival, decode);
@@ -44,7 +45,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
          split.value().split(sighting, [](const frames::ConfigurationPtr&, ByteView frame) {
            MERIDIAN_CHECK(frames::decode_sighting(frame).has_value());
          });
-       }});
+       },
+ false,
+ [&](const c37118::Header& header, ByteView frame, const devices::Arrival& arrival) {
+ split.value().split(header, frame, arrival, decode);
+ }});
   Duration now{};
   for (ByteView rest(data, size); rest.size() >= 2; session.on_tick(now += 300ms)) {
     const std::uint8_t how = rest[0];
@@ -66,6 +71,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       for (std::size_t i = 0; i + 2 < piece.size(); i += 3)
         body[(piece[i] << 8 | piece[i + 1]) % body.size()] = piece[i + 2];
     }
+    session.archive_held_if_due(now);
     session.on_frame(now, header, c37118::encode_frame(header, body));
   }
   return 0;

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "c37118/samples.hpp"
 #include "devices/server.hpp"
+#include "devices/socket_network.hpp"
 
 namespace meridian::devices {
 namespace {
@@ -15,7 +16,7 @@ using namespace meridian::testing;
 
 struct ReaderTest : ::testing::Test {
   void read(const std::string& address, DeviceSockets inherited = {}) {
-    readers.emplace_back(loop, ports, parse_address(address),
+    readers.emplace_back(network, parse_address(address),
                          DeviceReader::Handlers{[](const c37118::Configuration&) {},
                                                 [this](const c37118::Header& header, ByteView,
                                                        const Arrival&) { ++received[header.stream_id]; },
@@ -51,7 +52,8 @@ struct ReaderTest : ::testing::Test {
   const c37118::Configuration stream = sample_stream(7);
   const Bytes frame = sample_frame(stream, noon);
   net::Loop loop;
-  DataPorts ports{loop};
+  SocketNetwork network{loop};
+  DataPorts& ports = network.ports;
   std::list<DeviceReader> readers;
   std::map<int, int> received;
 };
@@ -214,10 +216,10 @@ TEST_F(ReaderTest, TwoConcentratorsHearOneGroupOnTheInterfaceThatFacesItsDevices
   read(address(7, "239.255.71.1"));
   read(address(8, "239.255.71.1"));
   read(address(9, "239.255.71.2"));
-  DataPorts other_ports(loop);
+  SocketNetwork other_network(loop);
   int heard_by_other = 0;
   const DeviceReader other(
-      loop, other_ports, parse_address(address(7, "239.255.71.1")),
+      other_network, parse_address(address(7, "239.255.71.1")),
       {[](const auto&) {}, [&](const auto&, ByteView, const Arrival&) { ++heard_by_other; },
        [](const auto&) {}});
   const net::DatagramSocket device(loop, anywhere, {});

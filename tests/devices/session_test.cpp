@@ -29,6 +29,10 @@ struct SessionTest : ::testing::Test {
             },
         .on_trouble = [this](const std::string& cause) { trouble = cause; }};
     handlers.is_ours_alone = ours_alone;
+    handlers.on_held = [this](const c37118::Header&, ByteView, const Arrival& arrival) {
+      archived.push_back(arrival.fit);
+      archived_stamps.push_back(arrival.stamp);
+    };
     if (takes_commands)
       handlers.send = [this](ByteView frame) { commands.push_back(c37118::decode_command(frame).value()); };
     session.emplace(7, preferred, handlers);
@@ -68,6 +72,8 @@ struct SessionTest : ::testing::Test {
   std::vector<Duration> read_at;
   std::vector<long> volts;  // In hundreds.
   std::string trouble;
+  std::vector<Fit> archived;  // The copies of held frames.
+  std::vector<Instant> archived_stamps;
 };
 
 TEST_F(SessionTest, AHeldFrameKeepsTheTimeAtWhichItWasRead) {
@@ -405,12 +411,12 @@ TEST_F(SessionTest, TwoChangesBeforeOneConfigurationLoseNoFrame) {
   EXPECT_EQ(only_for_archive, 6);
 }
 
-TEST_F(SessionTest, FramesThatNoConfigurationFitsAreCounted) {
+TEST_F(SessionTest, FramesThatNoConfigurationFitsAreArchivedWhole) {
   start(false);
   receive_data(3);
   stream.pmus[0].format.float_phasors = true;
   receive_configuration();
-  EXPECT_EQ(trouble, "3 of its frames are dropped, as their configuration never came");
+  EXPECT_EQ(archived, std::vector(3, Fit::none));
 }
 
 TEST_F(SessionTest, ASuccessorReleasesWhatItsPredecessorHeld) {
@@ -566,15 +572,59 @@ TEST_F(SessionTest, ALesserKindConfirmsNoFrameWhileTheBetterMayStillCome) {
   EXPECT_EQ(volts, right(5));
 }
 
-TEST_F(SessionTest, HeldFramesThatAreGivenUpGoOnAsGuessesOrAreCounted) {
+TEST_F(SessionTest, HeldFramesGoToTheArchiveOnceAsGuessesOrWhole) {
   start(true);
   receive_configuration();
   receive_data(3, configuration_changing);
   stream.pmus[0].format.float_phasors = true;
   receive_data(2);
-  session->give_up_held();
-  EXPECT_EQ(guesses, 3);
-  EXPECT_EQ(trouble, "2 of its frames are dropped, as their configuration never came");
+  session->archive_held_if_due(now);
+  EXPECT_TRUE(archived.empty()) << "the answer may still come in time";
+  session->archive_held_if_due(now += 50ms);
+  session->archive_held();
+  EXPECT_EQ(archived, (std::vector{Fit::guess, Fit::guess, Fit::guess, Fit::none, Fit::none}));
+}
+
+TEST_F(SessionTest, NoFrameLeavesALongHoldWithoutACopy) {
+  stream.pmus.resize(1500, stream.pmus[0]);
+  start(false);
+  receive_data(1);
+  const Bytes frame = sample_frame(stream, noon);
+  for (int count = 1; count < 5000; ++count) receive(frame);
+  session->archive_held();
+  EXPECT_LT(session->frames_held(), 5000U);
+  EXPECT_EQ(archived.size(), 5000U);
+}
+
+// Stores take eight such frames for each of 60 timestamps a second.
+TEST_F(SessionTest, FramesOfAnUnknownTimeBaseAreSpreadOverTheirSecond) {
+  for (const std::uint32_t time_base : {60, 1000, 720'000, 1'000'000, 1 << 20, (1 << 24) - 1}) {
+    stream.time_base = time_base;
+    start(false);
+    for (Slot slot = 0; slot < 120; ++slot) {
+      receive(sample_frame(stream, SlotRate{}.time_of(SlotRate{}.nearest(noon) + slot)));
+      session->archive_held_if_due(now);
+    }
+    std::map<Slot, int> counts;
+    for (const Instant stamp : std::exchange(archived_stamps, {})) EXPECT_LE(++counts[SlotRate{}.nearest(stamp)], 8);
+  }
+}
+
+TEST(WholeFrames, ALargeFrameIsSharedOutAmongItsStations) {
+  c37118::Configuration stream = sample_stream(7);
+  stream.pmus.resize(1500, stream.pmus[0]);
+  const Bytes frame = sample_frame(stream, noon);
+  std::vector<WantedStation> stations;
+  while (stations.size() < 20) stations.push_back({static_cast<StationId>(stations.size() + 1)});
+  Bytes joined;
+  WholeFrames(stations).wrap(frame, noon, [&](const frames::ConfigurationPtr& configuration, ByteView piece) {
+    EXPECT_EQ(frames::place_frame_or_sighting(*configuration, piece, {}).value().slot, SlotRate{}.nearest(noon));
+    const ByteView body = c37118::body_of(piece);
+    EXPECT_EQ(body[0] << 8 | body[1], joined.size());
+    Writer(joined).raw(body.subspan(2));
+  });
+  EXPECT_GT(frame.size(), frames::data_frame_bytes_max);
+  EXPECT_EQ(joined, frame);
 }
 
 TEST_F(SessionTest, AnUnannouncedChangeIsMarkedThoughAConfigurationIsLost) {

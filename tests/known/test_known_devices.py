@@ -3,9 +3,8 @@
 import time
 
 from harness import wait_for
-from lab import USUAL_TIMES, estimates, firsts, following, lacks_a_station, next_second, promise, soon
+from lab import USUAL_TIMES, estimates, firsts, following, lacks_a_station, promise
 from devices.test_readers import edit_station
-from shelves import saved_span
 from timed.test_faults import promise_no_filler_at_new_keys
 
 
@@ -38,17 +37,3 @@ def test_a_station_with_one_concentrator_misses_no_estimate_at_its_new_certifica
 
 def test_forward_on_a_very_slow_link_sends_no_filler_at_a_new_key(lab):
     promise_no_filler_at_new_keys(lab, 6)
-
-
-def test_a_device_that_takes_one_client_loses_no_frame_while_its_concentrators_are_cut_off(lab):
-    site = lab.wired(paths=1)
-    site.meters[1].clients_max = 1
-    saved_span(site.begin())
-    start = next_second()
-    site.cut(site.role("concentrator"), site.role("store", "estimator", "gateway"))
-
-    def unread():
-        sent = [number for number in site.meters[1].delivered if number >= start * site.rate]
-        return sent and sent[-1] + 1 - sent[0] - len(sent)
-
-    promise(not (count := soon(unread, 40)), f"nobody has read {count} frames")

@@ -5,10 +5,9 @@ from dataclasses import replace
 
 import pytest
 from circuit import chain
-from devices.test_absent_concentrators import await_only_reader
 from devices.test_publishers import archived_second, publisher, reading, signals_of
 from devices.test_readers import remarks
-from lab import estimates, following, lacks_a_station, let_pass, next_second, promise, soon
+from lab import estimates, following, lacks_a_station, next_second, promise, soon
 from sttp_client import Subscriber
 from test_sttp import start_stream
 
@@ -74,16 +73,3 @@ def test_a_small_edits_misread_frames_are_marked_though_their_concentrators_rest
     site.start(*site.role("concentrator"))
     archived_second(site, 2)
     promise(soon(lambda: "" not in remarks(site, 2, span), 3), "they are exported as good")
-
-
-def test_a_removal_loses_no_frame_of_a_publisher_that_takes_a_minute_to_answer(lab):
-    source = publisher(lab)
-    site = reading(lab, source, "--concentrators", 4, paths=1)
-    archived_second(site, 1)
-    await_only_reader(site, "concentrator-1")
-    source.metadata_s, start = 60, next_second()
-    site.run("roster remove", "concentrator-1")
-    end = let_pass(2)[1]
-    assert not site.lacking(1, start, start + 10)
-    promise(soon(lambda: not site.lacking(1, start, end), 2),
-            f"{site.lacking(1, start, end)} frames are lost")

@@ -53,10 +53,6 @@ def test_late_frames_make_corrections_under_overload(lab):
     unit(lab, "replica", "StillLetsLateFramesMakeCorrections")
 
 
-def test_no_waiting_frame_is_dropped_while_half_the_memory_is_free(lab):
-    unit(lab, "concentrator", "OnAFullDiskNoneIsDroppedWhileHalfTheMemoryIsFree")
-
-
 def test_a_station_on_a_thin_link_is_in_the_estimates_as_its_backfill_begins(lab):
     unit(lab, "concentrator", "AStationOnAThinLinkIsInTheEstimatesAsItsBackfillBegins")
 

@@ -6,9 +6,9 @@
 #include "agent/served_station.hpp"
 #include "agent/session_file.hpp"
 #include "base/log.hpp"
+#include "devices/socket_network.hpp"
 #include "devices/station_split.hpp"
 #include "net/run_on.hpp"
-#include "site/folder.hpp"
 #include "site/history/history.hpp"
 
 namespace meridian::agent {
@@ -19,11 +19,9 @@ constexpr Duration hand_over_patience = 3s;
 constexpr int syncs_a_refresh = 5;
 constexpr int syncs_a_report = 60;
 
-// With the release that its bundle tells of, and the models that this machine's clock alone has left behind.
+// With the models that this machine's clock alone has left behind.
 site::SitePtr load_site_in_doubt(const std::filesystem::path& folder) {
   const auto site = std::make_shared<site::Site>(*site::load_site(folder));
-  if (const std::string told = site::read_marker(folder / site::release_name); !told.empty())
-    site->release = site::release_of(told);
   if (const Slot first = surely_reached(*site); site->history && first < site->models.front().from_slot)
     site->models = site::Timetable(site->history->models->versions_from(first, first));
   return site;
@@ -79,8 +77,8 @@ class Agent {
         site_(std::move(site)),
         wanted_(wanted_in(options)),
         hub_(loop, site_, wanted_.size() > 1),
-        ports_(loop),
-        reader_(loop, ports_, address_in(options),
+        network_(loop),
+        reader_(network_, address_in(options),
                 {.on_configuration =
                      [this](const c37118::Configuration& stream) {
                        split_.emplace(stream, wanted_, complain, std::exchange(stream_, stream),
@@ -92,11 +90,10 @@ class Agent {
                                          unnamed->pmu_id.value()));
                        session_changed_ = true;
                      },
-                 .on_data = [this](const c37118::Header& header, ByteView frame,
-                                   const devices::Arrival& arrival) { on_data(header, frame, arrival); },
+                 .on_data = std::bind_front(&Agent::on_data, this),
                  .on_trouble = complain,
                  .on_sighting = std::bind_front(&Agent::on_sighting, this),
-                 .takes_misfits = true},
+                 .on_held = std::bind_front(&Agent::on_data, this)},
                 std::move(inherited)),
         timer_(loop, [this] { tick(); }),
         asked_to_hand_over_(loop, net::Event::On::signal, SIGUSR2,
@@ -104,7 +101,7 @@ class Agent {
         writing_("spool"),
         chores_("chores") {
     open_stations(start_time);
-    session_file_->restore(reader_, reader_.has_inherited_a_port());
+    if (auto saved = session_file_->read(read_boot_clock())) saved->restore(reader_, reader_.has_inherited_a_port());
     timer_.start_in(sync_interval);
     asked_to_hand_over_.start();
   }
@@ -116,7 +113,7 @@ class Agent {
     if (running_sync_) running_sync_();
     net::run_on(writing_.loop(), [] {}).wait();
     for (auto& [id, station] : stations_) station.take_sync()();
-    session_file_->take_save(reader_, true)();
+    session_file_->take_save(reader_, read_boot_clock(), true)();
     report();
     return stops ? std::nullopt : std::move(handed_over_);
   }
@@ -179,6 +176,7 @@ class Agent {
   void confirm_last_frames() {
     reader_.confirm();
     devices::await_last_answers(loop_, [this] { return !reader_.awaits_an_answer(); });
+    reader_.archive_held();
   }
 
   void follow_routes() {
@@ -198,9 +196,9 @@ class Agent {
       syncs.push_back(station.take_sync());
       times[id] = station.present();
     }
-    // Held frames are nowhere else. The spools come first, as they have those that have just been released.
+    // The spools come first, as they have the held frames that have just been released.
     if (const bool holds = reader_.frames_held() > 0; std::exchange(session_changed_, holds) || holds)
-      syncs.push_back(session_file_->take_save(reader_, false));
+      syncs.push_back(session_file_->take_save(reader_, read_boot_clock(), false));
     running_sync_ = [syncs = std::move(syncs)] {
       for (const auto& sync : syncs) sync();
     };
@@ -263,10 +261,10 @@ class Agent {
   std::map<StationId, std::string> troubles_;  // The last that kept each from being opened.
   std::optional<SessionFile> session_file_;    // In the spool of the station with the lowest id.
   bool session_changed_ = false;               // Since it was saved.
-  devices::DataPorts ports_;
+  devices::SocketNetwork network_;
   devices::DeviceReader reader_;
   std::optional<c37118::Configuration> stream_;
-  std::optional<devices::StationSplit> split_;
+  std::optional<devices::StationSplit> split_{std::in_place, wanted_};
   std::uint64_t ticks_ = 0;
   net::Timer timer_;
   net::Event asked_to_hand_over_;

@@ -7,6 +7,7 @@
 
 #include "agent/draft_channels.hpp"
 #include "devices/reader.hpp"
+#include "devices/socket_network.hpp"
 #include "frames/decoder.hpp"
 #include "frames/signal_names.hpp"
 #include "tables/csv_writer.hpp"
@@ -112,9 +113,9 @@ ProbeResult probe(const std::string& address_text, Duration span, std::optional<
   end.start_in(patience.value_or(is_push ? 70s : 8s));
   c37118::Configuration latest;
   bool changed = false;
-  devices::DataPorts ports(loop);
+  devices::SocketNetwork network(loop);
   devices::DeviceReader reader(
-      loop, ports, address,
+      network, address,
       {.on_configuration =
            [&](const c37118::Configuration& configuration) {
              latest = configuration;

@@ -1,8 +1,5 @@
 #include "agent/session_file.hpp"
 
-#include <set>
-
-#include "agent/boot_clock.hpp"
 #include "base/log.hpp"
 
 namespace meridian::agent {
@@ -10,6 +7,7 @@ namespace {
 
 constexpr std::uint32_t format = 1;
 constexpr Duration recent_within = 10s;
+constexpr std::size_t held_bytes_max = 4 << 20;  // While it runs, as each save copies them all.
 
 struct Saved {
   std::uint32_t format = 0;
@@ -24,56 +22,48 @@ struct Saved {
                   passed_a_step, memory.needs_pmu_ids)
 };
 
-// The file's frames are among the logged ones, or came after them.
-void add_to(devices::Session::Memory& logged, devices::Session::Memory saved) {
-  if (logged.held.empty()) return void(logged = std::move(saved));
-  if (logged.configuration.empty()) logged.configuration = std::move(saved.configuration);
-  logged.needs_pmu_ids |= saved.needs_pmu_ids;
-  std::set<std::string_view> known;
-  for (const devices::KeptFrame& kept : logged.held) known.insert(as_text(kept.frame));
-  std::erase_if(saved.held,
-                [&](const devices::KeptFrame& kept) { return known.contains(as_text(kept.frame)); });
-  std::ranges::move(saved.held, std::back_inserter(logged.held));
-}
-
 }  // namespace
 
 void date_before_boot(std::span<devices::KeptFrame> frames) {
   for (devices::KeptFrame& kept : frames) kept.arrival = {.live = false, .doubt = std::chrono::days{30}};
 }
 
-void SessionFile::restore(devices::DeviceReader& reader, bool may_go_on, devices::Session::Memory logged) {
-  for (const char* left_by_0_3 : {"unconfirmed-0", "unconfirmed-1"}) remove_file(prefix_ + left_by_0_3);
-  bool is_known = !logged.held.empty();
-  bool has_just_ended = false;
+void SavedSession::restore(devices::DeviceReader& reader, bool may_go_on) const {
   try {
-    const station::ClockReading clock = read_boot_clock();
-    const std::optional<Bytes> content = disk_.read_whole(file_name_);
-    Saved saved = content ? decode<Saved>(*content) : Saved{};
-    if (saved.format == format && saved.stream_name == stream_name_) {
-      if (saved.at.boot != clock.boot) date_before_boot(saved.memory.held);
-      has_just_ended =
-          saved.is_last && saved.at.boot == clock.boot && clock.time - saved.at.time < recent_within;
-      add_to(logged, std::move(saved.memory));
-      is_known = true;
-    }
+    reader.recall(memory, may_go_on && has_just_ended);
   } catch (const Error& error) {
-    log::warn("the file '{}' is of no use: {}", file_name_, error.what());
-  }
-  try {
-    if (is_known) reader.recall(logged, may_go_on && has_just_ended);
-  } catch (const Error& error) {
-    log::warn("what was kept of device {} is of no use: {}", stream_name_, error.what());
+    log::warn("what was kept of device {} is of no use: {}", stream_name, error.what());
   }
 }
 
-std::function<void()> SessionFile::take_save(const devices::DeviceReader& reader, bool is_last) const {
+std::optional<SavedSession> read_session_file(Disk& disk, const std::string& name, station::ClockReading now) {
+  try {
+    const std::optional<Bytes> content = disk.read_whole(name);
+    if (!content) return std::nullopt;
+    auto saved = decode<Saved>(*content);
+    if (saved.format != format) throw Malformed("it is of format {}", saved.format);
+    if (saved.at.boot != now.boot) date_before_boot(saved.memory.held);
+    return SavedSession{std::move(saved.stream_name), std::move(saved.memory),
+                        saved.is_last && saved.at.boot == now.boot && now.time - saved.at.time < recent_within};
+  } catch (const Error& error) {
+    log::warn("the file '{}' is of no use: {}", name, error.what());
+    return std::nullopt;
+  }
+}
+
+std::optional<SavedSession> SessionFile::read(station::ClockReading now) const {
+  std::optional<SavedSession> saved = read_session_file(disk_, file_name_, now);
+  return saved && saved->stream_name == stream_name_ ? std::move(saved) : std::nullopt;
+}
+
+std::function<void()> SessionFile::take_save(const devices::DeviceReader& reader, station::ClockReading now,
+                                             bool is_last) const {
   const auto complain = [name = file_name_](const Error& error) {
     log::warn("the file '{}' can't be saved: {}", name, error.what());
   };
-  Saved saved{format, read_boot_clock(), is_last, stream_name_};
+  Saved saved{format, now, is_last, stream_name_};
   try {
-    saved.memory = reader.memory();
+    saved.memory = reader.memory(is_last ? SIZE_MAX : held_bytes_max);
   } catch (const Error& error) {
     complain(error);
   }
@@ -86,9 +76,9 @@ std::function<void()> SessionFile::take_save(const devices::DeviceReader& reader
   };
 }
 
-void SessionFile::remove_file(const std::string& name) const {
+void SessionFile::remove() const {
   try {
-    if (disk_.open(name)) disk_.remove(name);
+    if (disk_.open(file_name_)) disk_.remove(file_name_);
   } catch (const DiskError& error) {
     log::warn("a device's file can't be removed: {}", error.what());
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <utility>
 
@@ -10,34 +11,31 @@ namespace meridian::devices {
 // A stream's latest data frames, end to end so that each needs no allocation of its own.
 class FrameQueue {
  public:
-  // Returns how many of the oldest had to go.
-  std::size_t push(ByteView frame, const Arrival& arrival, std::size_t bytes_max) {
+  // The oldest go to make room.
+  void push(ByteView frame, const Arrival& arrival, std::size_t bytes_max) {
     bytes_.insert(bytes_.end(), frame.begin(), frame.end());
     entries_.push_back({std::ssize(frame), arrival});
-    ++pushed_;
-    std::size_t dropped = 0;
-    for (; bytes_.size() > bytes_max; ++dropped, entries_.pop_front())
+    for (; bytes_.size() > bytes_max; entries_.pop_front())
       bytes_.erase(bytes_.begin(), bytes_.begin() + entries_.front().bytes);
-    return dropped;
   }
 
-  // Without the first `skipped` of all that were ever pushed.
-  [[nodiscard]] std::vector<KeptFrame> frames(std::uint64_t skipped = 0) const {
-    std::vector<KeptFrame> frames(std::min(size(), pushed_ - skipped));
+  // The newest that fit in so many bytes.
+  [[nodiscard]] std::vector<KeptFrame> frames(std::size_t bytes_max = SIZE_MAX) const {
+    std::vector<KeptFrame> frames;
     auto end = bytes_.end();
-    auto entry = entries_.rbegin();
-    for (auto kept = frames.rbegin(); kept != frames.rend(); ++kept, ++entry) {
-      *kept = {{end - entry->bytes, end}, entry->arrival};
-      end -= entry->bytes;
-    }
+    for (auto entry = entries_.rbegin();
+         entry != entries_.rend() && std::cmp_less_equal(bytes_.end() - end + entry->bytes, bytes_max);
+         end -= entry++->bytes)
+      frames.push_back({{end - entry->bytes, end}, entry->arrival});
+    std::ranges::reverse(frames);
     return frames;
   }
-  std::vector<KeptFrame> take() {
-    const FrameQueue taken = std::exchange(*this, {});
-    pushed_ = taken.pushed_;
-    return taken.frames();
+  // Whatever becomes of those that it has now, each has gone on once.
+  void mark_all_as_archived() {
+    for (auto entry = entries_.rbegin(); entry != entries_.rend() && !entry->arrival.is_again; ++entry)
+      entry->arrival.is_again = true;
   }
-  [[nodiscard]] std::uint64_t pushed() const { return pushed_; }
+  std::vector<KeptFrame> take() { return std::exchange(*this, {}).frames(); }
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
 
  private:
@@ -48,7 +46,6 @@ class FrameQueue {
 
   std::deque<std::uint8_t> bytes_;
   std::deque<Entry> entries_;
-  std::uint64_t pushed_ = 0;
 };
 
 }  // namespace meridian::devices

@@ -11,7 +11,6 @@ static_assert(pulse_interval < PauseWatch::pause_least);
 constexpr Duration connect_timeout = 5s;
 constexpr Duration redial_min = 100ms;
 constexpr int redial_doublings_max = 4;
-constexpr int frequent_redial_doublings_max = 2;
 constexpr Duration trouble_remembered = 2s;
 // A rival reader that was getting data dials again at once. One that wasn't, or whose look-ups are slow,
 // takes longer, but so does a device that restarts a few times. So it takes many of those for one eviction.
@@ -21,56 +20,46 @@ constexpr int slow_hang_ups_an_eviction = 10;
 
 }  // namespace
 
-DeviceReader::DeviceReader(net::Loop& loop, DataPorts& ports, DeviceAddress address, Handlers handlers,
+DeviceReader::DeviceReader(Network& network, DeviceAddress address, Handlers handlers,
                            DeviceSockets inherited)
-    : loop_(loop),
-      ports_(ports),
+    : network_(network),
       address_(std::move(address)),
       handlers_(std::move(handlers)),
       inherited_(std::move(inherited)),
-      timer_(loop, [this] { tick(); }),
-      command_timer_(loop, [this] { send_due_command(); }),
-      pulse_(loop, [this] { pulse(); }),
+      timer_(network.make_alarm([this] { tick(); })),
+      command_timer_(network.make_alarm([this] { send_due_command(); })),
+      pulse_(network.make_alarm([this] { pulse(); })),
       session_(address_.stream_id.value(), address_.configuration, session_handlers()) {
   pauses_.go_on_from(inherited_.last_frame);
-  net::Lookup::remember(address_.device.host, inherited_.host);
-  timer_.start_in(0ms);
+  timer_->start_in(0ms);
   pulse();
 }
 
 DeviceReader::~DeviceReader() {
   if (!in_session_) return;
   // Only datagrams would go on for ever. They may also be another reader's.
-  const bool is_ours_alone =
-      datagrams_ && address_.group.empty() && !datagrams_->is_shared() && !(stream_ && stream_->is_shared());
-  session_.leave(net::steady_clock(),
-                 is_ours_alone && (stops_any_stream_ || address_.transport == Transport::udp));
+  session_.leave(network_.now(),
+                 line_->has_datagrams_alone() && (stops_any_stream_ || address_.transport == Transport::udp));
 }
 
 // All of a process's readers beat together, so that it wakes once for them.
 void DeviceReader::pulse() {
-  const Duration now = net::steady_clock();
+  const Duration now = network_.now();
   pauses_.note_running(now);
-  pulse_.start_in(pulse_interval - now % pulse_interval);
+  session_.archive_held_if_due(now);
+  pulse_->start_in(pulse_interval - now % pulse_interval);
 }
 
 void DeviceReader::stay_away(Duration span) {
   hang_up();
-  timer_.start_in(span);
-}
-
-std::unique_ptr<SecondClient> DeviceReader::try_a_second_client() {
-  own_eviction_until_ = net::steady_clock() + eviction_time_max;
-  DeviceAddress resolved = address_;
-  resolved.device.host = inherited_.host;  // The name server may be out of reach too.
-  return std::make_unique<SecondClient>(loop_, resolved);
+  timer_->start_in(span);
 }
 
 void DeviceReader::tick() {
-  timer_.start_in(tick_interval);
-  const Duration now = net::steady_clock();
+  timer_->start_in(tick_interval);
+  const Duration now = network_.now();
   pauses_.note_running(now);
-  if (!attempt_) {
+  if (!line_) {
     connect();
   } else if (pauses_.has_just_ended(now)) {
     return;  // The silence was ours, and what the device sent meanwhile may be unread.
@@ -79,9 +68,8 @@ void DeviceReader::tick() {
   } else if (in_session_) {
     session_.on_tick(now);
     send_due_command();
-    // A group's membership ends with its interface, which may since have been made again.
     try {
-      if (datagrams_ && session_.is_silent(now)) datagrams_->join_group();
+      if (session_.is_silent(now)) line_->join_group_again();
     } catch (const Error& error) {
       disconnect(error.what());
     }
@@ -89,42 +77,15 @@ void DeviceReader::tick() {
 }
 
 void DeviceReader::connect() {
-  attempt_began_ = net::steady_clock();
-  net::Address target = address_.device;
-  const bool goes_on = inherited_.stream.descriptor() >= 0 || has_inherited_a_port();
-  if (goes_on && !inherited_.host.empty()) target.host = inherited_.host;
-  attempt_.emplace(loop_, target,
-                   [this](const std::optional<net::Endpoint>& device, const std::string& failure) {
-                     device ? on_resolved(*device) : disconnect(failure);
-                   });
-}
-
-void DeviceReader::on_resolved(const net::Endpoint& device) {
-  const net::Address resolved = net::address_of(device);
-  inherited_.host = resolved.host;
+  attempt_began_ = network_.now();
   stream_splitter_ = datagram_splitter_ = {};
-  if (address_.transport != Transport::tcp) {
-    const net::Address local = address_.group.empty()
-                                   ? net::listening_address(resolved.host, address_.data_port)
-                                   : net::Address{address_.group, address_.data_port};
-    try {
-      const auto handler = [this](ByteView datagram) { on_datagram(datagram); };
-      datagrams_.emplace(ports_, local, device, *address_.stream_id, handler,
-                         std::move(inherited_.datagrams));
-      if (address_.transport == Transport::udp && !address_.group.empty())
-        answers_.emplace(ports_, net::listening_address(resolved.host, 0), device, *address_.stream_id,
-                         handler);
-    } catch (const Error& error) {
-      return disconnect(error.what());
-    }
-  }
-  if (address_.transport == Transport::udp || address_.transport == Transport::push) return start_session();
-  const net::Stream::Handlers handlers{
-      .on_open = [this] { start_session(); },
-      .on_bytes = [this](ByteView bytes) { on_bytes(stream_splitter_, bytes); },
-      .on_close = [this](const std::string& cause) { on_hang_up(cause); }};
-  stream_.emplace(loop_, ports_.lines, device, *address_.stream_id, handlers, std::move(inherited_.stream));
-  if (stream_->stream().is_open()) start_session();
+  line_ = network_.open(address_,
+                        {.on_open = [this] { start_session(); },
+                         .on_bytes = [this](ByteView bytes) { on_bytes(stream_splitter_, bytes); },
+                         .on_datagram = [this](ByteView datagram) { on_datagram(datagram); },
+                         .on_hang_up = [this](const std::string& cause) { on_hang_up(cause); },
+                         .on_failure = [this](const std::string& cause) { disconnect(cause); }},
+                        inherited_);
 }
 
 bool DeviceReader::is_at_rest() const {
@@ -133,31 +94,27 @@ bool DeviceReader::is_at_rest() const {
 }
 
 DeviceSockets DeviceReader::hand_over() {
+  archive_held();
   DeviceSockets sockets = std::move(inherited_);
-  const Duration now = net::steady_clock();
+  const Duration now = network_.now();
   pauses_.note_running(now);
   sockets.unread_since = now - pauses_.wait_at(now);
   sockets.last_frame = pauses_.last_frame();
-  if (stream_ && stream_->stream().is_open()) sockets.stream = stream_->stream().socket().duplicate();
-  if (datagrams_) sockets.datagrams = datagrams_->socket().duplicate();
+  if (line_) line_->copy_sockets_to(sockets);
   hang_up();
-  timer_.stop();
+  timer_->stop();
   return sockets;
 }
 
 void DeviceReader::hang_up() {
   in_session_ = false;
-  own_eviction_until_ = {};
-  answers_.reset();
   pauses_.on_hang_up();
-  if (stream_) stream_->distrust();
-  stream_.reset();
-  datagrams_.reset();
-  attempt_.reset();
+  if (line_) line_->distrust();
+  line_.reset();
 }
 
 void DeviceReader::on_hang_up(const std::string& cause) {
-  if (in_session_) session_.on_hang_up(net::steady_clock());
+  if (in_session_) session_.on_hang_up(network_.now());
   if (in_session_ && session_.awaits_a_better_kind())
     return disconnect("it hangs up when it is asked for a kind of configuration that it lacks");
   if (in_session_ && !session_.is_configured()) {
@@ -167,8 +124,7 @@ void DeviceReader::on_hang_up(const std::string& cause) {
                     "only one client and has one",
                     *address_.stream_id));
   }
-  if (net::steady_clock() < own_eviction_until_) return disconnect(cause);
-  const Duration lasted = net::steady_clock() - attempt_began_;
+  const Duration lasted = network_.now() - attempt_began_;
   if (!in_session_ || evictions_ == 0 || lasted >= eviction_time_max) {
     evictions_ = in_session_ ? 1 : 0;
     slow_hang_ups_ = 0;
@@ -183,10 +139,10 @@ Session::Handlers DeviceReader::session_handlers() {
       .on_configuration = handlers_.on_configuration,
       .on_data =
           [this](const c37118::Header& header, ByteView frame, const Arrival& arrival) {
-            pauses_.note_running(net::steady_clock());
+            pauses_.note_running(network_.now());
             failures_ = 0;
-            if (!trouble_.empty() && net::steady_clock() - trouble_at_ > trouble_remembered) trouble_.clear();
-            handlers_.on_data(header, frame, pauses_.date(arrival, session_.time_of(header)));
+            if (!trouble_.empty() && network_.now() - trouble_at_ > trouble_remembered) trouble_.clear();
+            handlers_.on_data(header, frame, pauses_.date(arrival, arrival.stamp));
           },
       .on_trouble = [this](const std::string& cause) { report(cause); },
       .on_sighting =
@@ -194,38 +150,33 @@ Session::Handlers DeviceReader::session_handlers() {
             if (handlers_.on_sighting)
               handlers_.on_sighting(sighting, pauses_.date({false, sighting.at}, sighting.pmus.front().time));
           },
-      .is_ours_alone = address_.group.empty(),
-      .takes_misfits = handlers_.takes_misfits};
-  if (address_.transport != Transport::push) handlers.send = [this](ByteView command) { send(command); };
+      .is_ours_alone = address_.group.empty()};
+  if (handlers_.on_held) {
+    handlers.on_held = [this](const c37118::Header& header, ByteView frame, const Arrival& arrival) {
+      handlers_.on_held(header, frame, pauses_.date(arrival, arrival.stamp));
+    };
+  }
+  if (address_.transport != Transport::push) handlers.send = [this](ByteView command) { line_->send(command); };
   return handlers;
 }
 
 void DeviceReader::start_session() {
   in_session_ = true;
-  session_.start(net::steady_clock());
+  session_.start(network_.now());
   send_due_command();
 }
 
 void DeviceReader::send_due_command() {
   Commands& commands = session_.commands();
   if (!in_session_ || !commands.next_due()) return;
-  const Duration now = net::steady_clock();
+  const Duration now = network_.now();
   commands.send_due(now);
-  if (const auto due = commands.next_due()) command_timer_.start_in(std::max(*due - now, 0us));
+  if (const auto due = commands.next_due()) command_timer_->start_in(std::max(*due - now, 0us));
 }
 
 void DeviceReader::on_frame(const c37118::Header& header, ByteView frame) {
-  session_.on_frame(net::steady_clock(), header, frame);
+  session_.on_frame(network_.now(), header, frame);
   send_due_command();
-}
-
-void DeviceReader::send(ByteView command) {
-  if (stream_) {
-    stream_->stream().write(command);
-    return stream_->stream().flush();  // Or it could leave in one write with the next.
-  }
-  datagrams_->send(command);
-  if (answers_ && c37118::decode_command(command) != c37118::Command::start) answers_->send(command);
 }
 
 void DeviceReader::on_datagram(ByteView datagram) {
@@ -248,14 +199,13 @@ void DeviceReader::disconnect(const std::string& cause) {
   const bool is_foreign = !stream_splitter_.foreign_protocol().empty();
   report(is_foreign ? explain_silence() : cause);
   hang_up();
-  session_.offer_stranded_frames(net::steady_clock());
-  if (net::steady_clock() < eager_until_) failures_ = 0;
-  timer_.start_in(redial_min * (1 << failures_));
-  failures_ = std::min(failures_ + 1, dials_often_ ? frequent_redial_doublings_max : redial_doublings_max);
+  if (dials_often_ || network_.now() < eager_until_) failures_ = 0;
+  timer_->start_in(redial_min * (1 << failures_));
+  failures_ = std::min(failures_ + 1, redial_doublings_max);
 }
 
 void DeviceReader::report(const std::string& cause) {
-  trouble_at_ = net::steady_clock();
+  trouble_at_ = network_.now();
   if (cause == trouble_) return;
   trouble_ = cause;
   handlers_.on_trouble(trouble_);
@@ -271,7 +221,7 @@ std::string DeviceReader::explain_silence() const {
     if (!protocol.empty())
       return fmt::format("it speaks {}; set it to IEEE C37.118 of 2005 or 2011", protocol);
   }
-  if (!in_session_ && !stream_) return "its name couldn't be looked up in time";
+  if (!in_session_ && line_ && !line_->has_found_its_host()) return "its name couldn't be looked up in time";
   if (!in_session_) return "no connection could be made in time";
   if (!trouble_.empty() && trouble_at_ > attempt_began_) return trouble_;
   if (session_.is_configured()) return "it sends no data";
@@ -282,15 +232,6 @@ std::string DeviceReader::explain_silence() const {
   return fmt::format(
       "it doesn't answer; a device ignores commands unless they have its stream id, and ?id={} was tried",
       *address_.stream_id);
-}
-
-void await_last_answers(net::Loop& loop, const std::function<bool()>& have_answers) {
-  const Duration limit = net::steady_clock() + 500ms;
-  net::Timer pause(loop, [&loop] { loop.stop(); });
-  while (!have_answers() && net::steady_clock() < limit) {
-    pause.start_in(2ms);
-    loop.run();
-  }
 }
 
 }  // namespace meridian::devices

@@ -1,5 +1,7 @@
 #include "devices/session.hpp"
 
+#include <bit>
+
 #include "c37118/splitter.hpp"
 #include "grid/model.hpp"
 
@@ -17,11 +19,12 @@ constexpr Duration unanswered_max = 20s;  // While data come. A new connection m
 // few places in an archive's block. One that reads as the last is adopted only this long after it.
 constexpr Duration trifle_interval = 10min;
 constexpr Duration ours_within = 500ms;
-constexpr Duration stranded_after = 5s;
+constexpr Duration archived_after = 100ms;
 constexpr Duration live_within = 1s;
 constexpr Duration unconfigured_max = 7s;          // Time to ask for each kind twice.
 constexpr std::size_t kept_bytes_max = 128 << 20;  // A minute of 1,000 ordinary stations.
 constexpr std::size_t held_bytes_least = 16 << 20;
+constexpr std::size_t unarchived_bytes_max = held_bytes_least / 4;  // So none is dropped with no copy.
 
 }  // namespace
 
@@ -46,9 +49,9 @@ void Session::leave(Duration now, bool may_stop) {
                    now - *data_at_ < silence_allowed(ours_within));
 }
 
-Session::Memory Session::memory(std::uint64_t skipped) const {
+Session::Memory Session::memory(std::size_t held_bytes_max) const {
   return {configuration_ ? c37118::encode_configuration_frames(*configuration_, {}) : Bytes{},
-          held_.frames(skipped), needs_pmu_ids_};
+          held_.frames(held_bytes_max), needs_pmu_ids_};
 }
 
 void Session::recall(const Memory& memory, bool unbroken) {
@@ -60,7 +63,11 @@ void Session::recall(const Memory& memory, bool unbroken) {
   c37118::Splitter().feed(memory.configuration, [&](const c37118::Header&, ByteView frame) {
     if (const auto configuration = reader.read(frame)) adopt(*configuration);
   });
-  for (const auto& [frame, arrival] : memory.held) hold(frame, arrival);
+  // None is archived from here, as its reader may not be ready for that.
+  for (const auto& [frame, arrival] : memory.held) {
+    held_.push(frame, arrival, SIZE_MAX);
+    unarchived_bytes_ += arrival.is_again ? 0 : frame.size();
+  }
   if (!configuration_) return;
   // One that takes commands is simply asked.
   goes_on_unbroken_ = unbroken && memory.held.empty() && !handlers_.send;
@@ -93,18 +100,46 @@ void Session::confirm(Duration now) {
   if (is_configured() && hold_ == Sign::none) conversation_.ask(now, false, period());
 }
 
-void Session::give_up_held() {
-  sightings_.flush();
-  const std::vector<KeptFrame> frames = held_.take();
-  hand_on_those_that_fit(frames, Fit::guess);
-  give_up_misfits(frames, 0);
+void Session::archive_held_if_due(Duration now) {
+  if (unarchived_bytes_ > 0 && now - unarchived_since_ >= archived_after) archive_held();
 }
 
-void Session::offer_stranded_frames(Duration now) {
-  if (data_at_ && now - *data_at_ < stranded_after) return;
-  std::vector<KeptFrame> frames = held_.frames(std::exchange(offered_, held_.pushed()));
-  for (KeptFrame& kept : frames) kept.arrival.may_be_misread = true;
-  hand_on_those_that_fit(frames, Fit::unsure);
+// After a sign, nothing vouches for the last configuration, so the copy is a guess. On a new connection with
+// no sign, sightings can judge it without another.
+void Session::archive_held() {
+  const Fit fitting = holds_for_a_sign_ ? Fit::guess : Fit::unsure;
+  for (const KeptFrame& kept : held_.frames(std::exchange(unarchived_bytes_, 0)))
+    archive(kept, could_be_of_the_last_configuration(kept) ? fitting : Fit::none);
+  held_.mark_all_as_archived();
+}
+
+void Session::archive(const KeptFrame& kept, Fit fit) const {
+  if (!handlers_.on_held || kept.arrival.is_again) return;
+  pass(handlers_.on_held, *c37118::read_header(kept.frame), kept.frame,
+       {false, kept.arrival.at, kept.arrival.doubt, true, fit});
+}
+
+// Those of a higher rate would crowd its timestamps, and stores take few frames for each.
+bool Session::could_be_of_the_last_configuration(const KeptFrame& kept) const {
+  if (!configuration_ || kept.frame.size() != data_frame_bytes_) return false;
+  const Duration past_second = time_of(c37118::read_header(kept.frame)->stamp).time_since_epoch() % 1s;
+  const double rate = std::max(configuration_->frames_per_second(), 1.0);
+  return std::abs(std::remainder(to_seconds(past_second), 1 / rate)) <= to_seconds(frames::off_grid_max);
+}
+
+// With no time base, the least round number above every fraction keeps a second's frames apart.
+Instant Session::time_of(c37118::Stamp stamp) const {
+  if (configuration_ && stamp.fraction < configuration_->time_base)
+    return c37118::time_of(stamp, configuration_->time_base);
+  const std::uint32_t largest = std::max(largest_fraction_, stamp.fraction);
+  std::uint32_t power_of_ten = 10;
+  while (power_of_ten <= largest) power_of_ten *= 10;
+  return c37118::time_of(stamp, std::min(power_of_ten, std::bit_ceil(largest + 1)));
+}
+
+void Session::pass(const OnData& handler, const c37118::Header& header, ByteView frame, Arrival arrival) const {
+  arrival.stamp = time_of(header.stamp);
+  handler(header, frame, arrival);
 }
 
 bool Session::is_stuck(Duration now) const {
@@ -135,7 +170,7 @@ void Session::on_configuration(Duration now, const c37118::Header& header, ByteV
   if (!heard.configuration) return;
   if (is_first || !is_early(*heard.configuration)) return take_up(now, *heard.configuration);
   early_ = std::move(heard.configuration);
-  release(now, held_.take());
+  release(now, take_held());
 }
 
 bool Session::is_early(const c37118::Configuration& next) const {
@@ -156,7 +191,7 @@ void Session::take_up(Duration now, const c37118::Configuration& next) {
                 [&](const KeptFrame& kept) { return now - kept.arrival.at > frames::sightings_apart_max; });
 
   // Held frames that may be of either configuration go on under both, and into no estimate.
-  std::vector<KeptFrame> held = held_.take();
+  std::vector<KeptFrame> held = take_held();
   const std::span doubted = std::span(held).first(
       both_fit && !holds_for_a_sign_ ? held.size() : frames_before_the_last_sign(next, held, changed));
   for (KeptFrame& kept : doubted) kept.arrival.may_be_misread = true;
@@ -183,7 +218,7 @@ void Session::take_up(Duration now, const c37118::Configuration& next) {
   if (const std::size_t count = undated.size() + doubted.size(); both_fit && count > 0)
     handlers_.on_trouble(fmt::format(
         "nothing shows when its configuration changed, so {} of its frames are archived under both", count));
-  give_up_misfits(doubted, bytes_before);
+  archive_misfits(doubted, bytes_before);
   release(now, std::span(held).subspan(doubted.size()));
 }
 
@@ -205,7 +240,7 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
     take_up(now, std::exchange(early_, {}).value());
   const bool fits = frame.size() == data_frame_bytes_;
   if (!fits || now - conversation_.asked_at() > jump_patience) let_jump_pass(now);
-  if (hold_ == Sign::haste && !signs_.comes_too_soon(header)) release(now, held_.take());
+  if (hold_ == Sign::haste && !signs_.comes_too_soon(header)) release(now, take_held());
   if (hold_ == Sign::none || hold_ == Sign::haste) {
     const Sign sign = signs_.take(header, frame);
     // To hold every jump, or any until a device next describes itself unasked, would hide real events.
@@ -224,23 +259,29 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
 }
 
 void Session::hold(ByteView frame, const Arrival& arrival) {
-  const std::size_t dropped =
-      held_.push(frame, arrival, std::max(bytes_to_keep(frame.size()), held_bytes_least));
-  if (dropped > 0 && overflowed_ == 0)
-    handlers_.on_trouble("its configuration doesn't come, so its oldest frames are dropped");
-  overflowed_ += dropped;
+  if (unarchived_bytes_ > unarchived_bytes_max) archive_held();
+  if (unarchived_bytes_ == 0) unarchived_since_ = arrival.at;
+  unarchived_bytes_ += frame.size();
+  largest_fraction_ = std::max(largest_fraction_, c37118::read_header(frame)->stamp.fraction);
+  held_.push(frame, arrival, std::max(bytes_to_keep(frame.size()), held_bytes_least));
+}
+
+std::vector<KeptFrame> Session::take_held() {
+  unarchived_bytes_ = 0;
+  return held_.take();
 }
 
 void Session::let_jump_pass(Duration now) {
   if (hold_ != Sign::jump) return;
   passed_a_jump_ = true;
-  release(now, held_.take());
+  release(now, take_held());
 }
 
 // They fit the configuration.
 void Session::release(Duration now, std::span<const KeptFrame> frames) {
   const auto let_go = [&](const KeptFrame& kept, bool live) {
-    hand_on(now, *c37118::read_header(kept.frame), kept.frame, {live, kept.arrival.at, kept.arrival.doubt});
+    hand_on(now, *c37118::read_header(kept.frame), kept.frame,
+            {.live = live, .at = kept.arrival.at, .doubt = kept.arrival.doubt, .is_again = kept.arrival.is_again});
   };
   // One that has only just come goes first, and live.
   const bool last_is_live =
@@ -256,35 +297,27 @@ void Session::release(Duration now, std::span<const KeptFrame> frames) {
 
 void Session::hand_on(Duration now, const c37118::Header& header, ByteView frame, const Arrival& arrival) {
   flowed_at_ = now;
-  handlers_.on_data(header, frame, arrival);
+  pass(handlers_.on_data, header, frame, arrival);
   recent_.push(frame, arrival, bytes_to_keep(frame.size()));
 }
 
 void Session::hand_on_those_that_fit(std::span<const KeptFrame> frames, Fit fit) const {
   for (const auto& [frame, arrival] : frames) {
-    if (frame.size() == data_frame_bytes_)
-      handlers_.on_data(*c37118::read_header(frame), frame,
-                        {false, arrival.at, arrival.doubt, arrival.may_be_misread, fit});
+    if (frame.size() != data_frame_bytes_) continue;
+    pass(handlers_.on_data, *c37118::read_header(frame), frame,
+         {false, arrival.at, arrival.doubt, arrival.may_be_misread, fit, arrival.is_again || fit == Fit::second});
   }
 }
 
 // Those that fit neither the present configuration nor the other.
-void Session::give_up_misfits(std::span<const KeptFrame> frames, std::size_t other_frame_bytes) {
-  std::size_t dropped = std::exchange(overflowed_, 0), undecodable = 0;
-  for (const auto& [frame, arrival] : frames) {
-    if (frame.size() == data_frame_bytes_ || frame.size() == other_frame_bytes) continue;
-    const bool is_kept =
-        handlers_.takes_misfits && configuration_ && frame.size() <= frames::data_frame_bytes_max;
-    ++(is_kept ? undecodable : dropped);
-    if (is_kept)
-      handlers_.on_data(*c37118::read_header(frame), frame,
-                        {false, arrival.at, arrival.doubt, true, Fit::none});
+void Session::archive_misfits(std::span<const KeptFrame> frames, std::size_t other_frame_bytes) const {
+  bool has_any = false;
+  for (const KeptFrame& kept : frames) {
+    if (kept.frame.size() == data_frame_bytes_ || kept.frame.size() == other_frame_bytes) continue;
+    archive(kept, Fit::none);
+    has_any = true;
   }
-  if (undecodable > 0)
-    handlers_.on_trouble("some of its frames fit no configuration, and are archived as undecodable");
-  if (dropped > 0)
-    handlers_.on_trouble(
-        fmt::format("{} of its frames are dropped, as their configuration never came", dropped));
+  if (has_any) handlers_.on_trouble("some of its frames fit no configuration, and are archived as undecodable");
 }
 
 std::size_t Session::bytes_to_keep(std::size_t frame_bytes) const {

@@ -8,8 +8,9 @@
 namespace meridian::devices {
 
 // The client's side of a plain device's stream, with no clock or socket of its own. It hands on each data
-// frame under the device's last configuration, and at a sign of a change holds frames until the next. Whether
-// they were read rightly is for the archive's readers to judge, from the sightings that it gives.
+// frame under the device's last configuration. At a sign of a change it holds frames until the next, which
+// only keeps them out of the live estimate: a copy goes to the archive meanwhile. Whether frames were read
+// rightly is for the archive's readers to judge, from the sightings that it gives.
 class Session {
  public:
   struct Handlers {
@@ -20,7 +21,8 @@ class Session {
     OnSighting on_sighting;  // May be empty.
     // No other reader gets this stream's data, so it may be stopped for a moment.
     bool is_ours_alone = false;
-    bool takes_misfits = false;  // Whether `on_data` gets frames with Fit::none.
+    // For the archive's copies of held frames, which may come before any configuration. May be empty.
+    OnData on_held;
   };
 
   // What a session of another process needs in order to go on from this one.
@@ -41,19 +43,17 @@ class Session {
   void leave(Duration now, bool may_stop);
   // Its owner sends those that fall due between the calls here.
   Commands& commands() { return conversation_.commands(); }
-  // Without the first `skipped` of the frames that it has ever held. Throws Error.
-  [[nodiscard]] Memory memory(std::uint64_t skipped = 0) const;
+  // With as many of the newest held frames as fit in so many bytes. Throws Error.
+  [[nodiscard]] Memory memory(std::size_t held_bytes_max = SIZE_MAX) const;
   // Before `start`. `unbroken` if no frame can have been missed since. Throws Malformed.
   void recall(const Memory& memory, bool unbroken);
   void on_frame(Duration now, const c37118::Header& header, ByteView frame);
   void on_tick(Duration now);
   // Gets a sighting for the frames so far, before that is due.
   void confirm(Duration now);
-  // Before it goes with no successor: held frames go on as guesses, as far as they fit.
-  void give_up_held();
-  // As a connection ends or fails. Another reader may have the device by now, and only its sightings can then
-  // judge the frames that are held here. So those go to the archive, though they stay held too.
-  void offer_stranded_frames(Duration now);
+  // Several times a second. Most holds end within a round trip, and then need no copy.
+  void archive_held_if_due(Duration now);
+  void archive_held();  // At once, as before it goes.
 
   [[nodiscard]] bool awaits_an_answer() const { return conversation_.awaits_an_answer(); }
   [[nodiscard]] bool awaits_a_better_kind() const { return conversation_.awaits_a_better_kind(); }
@@ -65,12 +65,7 @@ class Session {
   [[nodiscard]] bool is_configured() const { return conversation_.is_configured(); }
   // As StationSplit takes it. Only a memory can unset it, and only until the stream has several PMUs.
   [[nodiscard]] bool needs_pmu_ids() const { return needs_pmu_ids_; }
-  // Of a data frame that is being handed on.
-  [[nodiscard]] Instant time_of(const c37118::Header& header) const {
-    return c37118::time_of(header.stamp, configuration_->time_base);
-  }
   [[nodiscard]] std::size_t frames_held() const { return held_.size(); }
-  [[nodiscard]] std::uint64_t frames_ever_held() const { return held_.pushed(); }
   [[nodiscard]] std::size_t data_frame_bytes() const { return data_frame_bytes_; }
 
  private:
@@ -80,11 +75,16 @@ class Session {
   void adopt(const c37118::Configuration& configuration);
   void on_data(Duration now, const c37118::Header& header, ByteView frame);
   void hold(ByteView frame, const Arrival& arrival);
+  std::vector<KeptFrame> take_held();
   void let_jump_pass(Duration now);
   void release(Duration now, std::span<const KeptFrame> frames);
   void hand_on(Duration now, const c37118::Header& header, ByteView frame, const Arrival& arrival);
   void hand_on_those_that_fit(std::span<const KeptFrame> frames, Fit fit) const;
-  void give_up_misfits(std::span<const KeptFrame> frames, std::size_t other_frame_bytes);
+  void archive_misfits(std::span<const KeptFrame> frames, std::size_t other_frame_bytes) const;
+  void archive(const KeptFrame& kept, Fit fit) const;
+  void pass(const OnData& handler, const c37118::Header& header, ByteView frame, Arrival arrival) const;
+  [[nodiscard]] bool could_be_of_the_last_configuration(const KeptFrame& kept) const;
+  [[nodiscard]] Instant time_of(c37118::Stamp stamp) const;
   [[nodiscard]] std::size_t bytes_to_keep(std::size_t frame_bytes) const;
   [[nodiscard]] Duration period() const;
   [[nodiscard]] Duration silence_allowed(Duration least) const { return least + 2 * period(); }
@@ -105,8 +105,9 @@ class Session {
 
   Sign hold_ = Sign::change;  // Why frames are held. A new connection counts as a change.
   FrameQueue held_;
-  std::uint64_t offered_ = 0;   // Of all that were ever held.
-  std::size_t overflowed_ = 0;  // Frames dropped from this hold.
+  std::size_t unarchived_bytes_ = 0;  // Of the newest held frames,
+  Duration unarchived_since_{};       // the first of which came then.
+  std::uint32_t largest_fraction_ = 0;  // In a held frame's stamp.
   std::optional<Duration> jump_held_at_;
 
   // The frames handed on since the last configuration. If the next differs and no sign dates the change, they

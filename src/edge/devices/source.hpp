@@ -22,6 +22,8 @@ struct WantedStation {
 // only for the call.
 using OnStationFrame = std::function<void(const frames::ConfigurationPtr&, ByteView frame, const Arrival&)>;
 
+using OnSplitFrame = std::function<void(const frames::ConfigurationPtr&, ByteView frame)>;
+
 // Keeps the stream at one address coming, for as long as it lives.
 class Source {
  public:
@@ -39,7 +41,7 @@ class Source {
   // Before it is let go: only the device's next configuration can confirm its last frames.
   virtual void confirm() {}
   [[nodiscard]] virtual bool awaits_an_answer() const { return false; }
-  virtual void give_up_held() {}
+  virtual void archive_held() {}  // Last of all.
 };
 
 }  // namespace meridian::devices

@@ -1,6 +1,7 @@
 #include "devices/station_split.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "c37118/data.hpp"
 
@@ -8,7 +9,8 @@ namespace meridian::devices {
 
 StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const WantedStation> stations,
                            const std::function<void(const std::string& cause)>& on_trouble,
-                           const std::optional<c37118::Configuration>& before, bool needs_pmu_ids) {
+                           const std::optional<c37118::Configuration>& before, bool needs_pmu_ids)
+    : time_base_(stream.time_base), whole_(stations) {
   const std::size_t frame_bytes = c37118::data_frame_bytes(stream);
   const bool alone = stream.pmus.size() == 1;
   const bool is_lone_device =
@@ -52,6 +54,9 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
       on_trouble(error.what());
     }
   }
+  keeps_every_byte_ = std::ranges::all_of(std::views::iota(std::size_t{0}, stream.pmus.size()), [&](auto index) {
+    return std::ranges::count(parts_, index, &Part::position) > 0;
+  });
   if (!before || c37118::data_frame_bytes(*before) != frame_bytes) return;
   const StationSplit earlier(*before, stations, [](const std::string&) {}, {}, alone && needs_pmu_ids);
   for (Part& part : parts_) part.is_new = !earlier.has(part.configuration->station);
@@ -72,18 +77,18 @@ void StationSplit::split(const c37118::Header& header, ByteView frame, const Arr
       part.doubtful = frames::with_doubt(*part.configuration, doubt);
     if (!part.untouched) {
       c37118::begin_frame(frame_, {c37118::FrameType::data, part.configuration->station, header.stamp});
-      const ByteView body = c37118::body_of(frame);
-      Writer(frame_).raw(
-          arrival.fit == Fit::none
-              ? body
-              : body.subspan(part.offset, part.configuration->shape.bytes - c37118::frame_bytes_min));
+      Writer(frame_).raw(c37118::body_of(frame).subspan(part.offset,
+ part.configuration->shape.bytes - c37118::frame_bytes_min));
       c37118::finish_frame(frame_);
     }
     on_frame(marked ? part.doubtful : part.sighted, part.untouched ? frame : ByteView(frame_));
   };
   const Fit fit = arrival.fit;
+  const bool may_be_of_another = fit == Fit::guess || fit == Fit::unsure;
+  if (fit == Fit::none || header.stamp.fraction >= time_base_ || (may_be_of_another && !keeps_every_byte_))
+    whole_.wrap(frame, arrival.stamp, on_frame);
+  if (fit == Fit::none) return;
   for (Part& part : parts_) {
-    if (fit == Fit::none) return pass(part, frames::Doubt::guess);
     const bool is_guess = fit == Fit::guess || (fit == Fit::second && part.is_new);
     pass(part, is_guess ? frames::Doubt::guess : frames::Doubt::none);
   }

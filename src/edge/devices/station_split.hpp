@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "devices/sighting_log.hpp"
-#include "devices/source.hpp"
+#include "devices/whole_frames.hpp"
 
 namespace meridian::devices {
 
@@ -13,8 +13,10 @@ namespace meridian::devices {
 // make the same bytes.
 class StationSplit {
  public:
-  using OnFrame = std::function<void(const frames::ConfigurationPtr&, ByteView frame)>;
+  using OnFrame = OnSplitFrame;
 
+  // For a stream that has given no configuration yet.
+  explicit StationSplit(std::span<const WantedStation> stations) : whole_(stations) {}
   // Stations that the stream lacks, or that are past the limits, go to `on_trouble` and are left out.
   // `before` is the stream's configuration before this one, if it had any.
   //
@@ -28,9 +30,9 @@ class StationSplit {
   // The station that has been given a PMU by that old rule.
   [[nodiscard]] const std::optional<WantedStation>& unnamed_pmu() const { return unnamed_pmu_; }
   [[nodiscard]] bool has(StationId station) const;
-  // A frame that fits no configuration goes whole to the first station. The view passed on lasts only for the
-  // call. A frame's second copy shows a doubt only for a station that both configurations have. Any other
-  // gets a copy whose configuration says so, as does a guess.
+  // The view passed on lasts only for the call. A frame that fits no configuration goes on whole. So does one
+  // that may be of another, unless its stations have all its bytes. A frame's second copy shows a doubt only
+  // for a station that both configurations have. Any other gets a copy whose configuration says so.
   void split(const c37118::Header& header, ByteView frame, const Arrival& arrival, const OnFrame& on_frame);
   void split(const StreamSighting& sighting, const OnFrame& on_frame) const;
 
@@ -47,6 +49,9 @@ class StationSplit {
   std::vector<Part> parts_;
   std::vector<Part> departed_;  // Of the configuration before, if its frames had this size.
   std::optional<WantedStation> unnamed_pmu_;
+  std::uint32_t time_base_ = 0;
+  bool keeps_every_byte_ = false;
+  WholeFrames whole_;
   Bytes frame_;
 };
 

@@ -1,1 +1,1 @@
-meridian_library(concentrator meridian_agent meridian_archive meridian_devices meridian_node PkgConfig::sodium)
+meridian_library(concentrator meridian_agent meridian_archive meridian_devices meridian_legacy meridian_node PkgConfig::sodium)

@@ -11,8 +11,11 @@
 #include "concentrator/intake.hpp"
 #include "concentrator/plain/plain_devices.hpp"
 #include "concentrator/save/resend_budget.hpp"
+#include "concentrator/save/try_on_disk.hpp"
 #include "concentrator/save/witness.hpp"
 #include "concentrator/sources/lost_keys.hpp"
+#include "devices/socket_network.hpp"
+#include "node/link_messages.hpp"
 #include "site/folder.hpp"
 #include "site/history/history.hpp"
 #include "wire/model_preparation.hpp"
@@ -37,8 +40,9 @@ constexpr Duration clock_patience = 2s;
 
 class Concentrator final : public node::Node {
  public:
-  Concentrator(node::Host& host, site::SitePtr site)
+  Concentrator(node::Host& host, site::SitePtr site, Surroundings surroundings)
       : host_(host),
+        surroundings_(std::move(surroundings)),
         site_(std::move(site)),
         feed_(host, site_),
         intake_(
@@ -58,9 +62,9 @@ class Concentrator final : public node::Node {
 
   void on_start(Instant now) override {
     started_ = host_.steady_time();
-    if (host_.loop() != nullptr) {
+    if (surroundings_.network) {
       devices_.emplace(
-          host_,
+          host_, surroundings_,
           [this](const frames::ConfigurationPtr& configuration, ByteView frame,
                  const devices::Arrival& arrival) { on_device_frame(configuration, frame, arrival); },
           [this] { return intake_.saver().has_room_to_spare(); },
@@ -68,7 +72,8 @@ class Concentrator final : public node::Node {
             const Station* station = find(id);
             return station != nullptr && station->is_heard(rate().at_or_before(host_.loop_time()));
           });
-      intake_.open_spool(agent::read_boot_clock().boot, free_memory_bytes);
+      intake_.open_spool(surroundings_.read_boot_clock().boot, surroundings_.free_memory_bytes);
+      take_over_leavings(now);
     }
     read_roster(now);
     on_wake(now);
@@ -83,11 +88,16 @@ class Concentrator final : public node::Node {
   void on_link_up(Instant now, node::Peer peer) override {
     if (peer.role == Role::estimator) feed_.on_link_up(peer.id);
     if (peer.role == Role::station) on_link_down(now, peer);
-    if (peer.role == Role::estimator || peer.role == Role::store) relinking_ = {now, WaitingRoom::wait};
+    if (peer.role == Role::estimator || peer.role == Role::store) {
+      relinking_ = {now, WaitingRoom::wait};
+      ++links_to_the_core_;
+      is_dismissed_ = false;
+    }
     intake_.replicator().on_link_up(now, peer);
   }
 
   void on_link_down(Instant now, node::Peer peer) override {
+    if (peer.role == Role::estimator || peer.role == Role::store) --links_to_the_core_;
     if (peer.role == Role::estimator) feed_.on_link_down(peer.id);
     if (peer.role == Role::estimator && devices_) devices_->votes().forget(peer.id);
     if (Station* station = peer.role == Role::station ? find(peer.id) : nullptr;
@@ -100,6 +110,7 @@ class Concentrator final : public node::Node {
   }
 
   void on_message(Instant now, node::Peer from, ByteView message) override {
+    if (is_node(from.role) && kind_of(message) == node::Dismissal::kind) return on_dismissal(from);
     if (from.role == Role::estimator) intake_.note_heard();
     if (from.role == Role::station) {
       on_station_message(now, from.id, message);
@@ -113,9 +124,7 @@ class Concentrator final : public node::Node {
     } else if (is_user(from.role) && kind_of(message) == wire::TapRequest::kind) {
       intake_.taps().on_request(from, decode<wire::TapRequest>(message));
     } else if (from.role >= Role::operator_ && kind_of(message) == wire::PrepareModel::kind) {
-      const std::string name = decode<wire::PrepareModel>(message).name;
-      host_.send(
-          from, wire::ModelPrepared{!devices_ || !site_->history || devices_->coming().prepare(site_, name)});
+      host_.send(from, prepare(now, decode<wire::PrepareModel>(message).name));
     } else if (from.role == Role::administrator && kind_of(message) == wire::SalvagedFrames::kind) {
       const auto salvaged = decode<wire::SalvagedFrames>(message);
       host_.send(from, wire::SalvageAnswer{intake_.saver().take_salvaged(salvaged.records, salvaged.format)});
@@ -207,7 +216,7 @@ class Concentrator final : public node::Node {
             {"troubled_devices", devices_ ? devices_->troubles() : nlohmann::json::array()},
             {"estimators", feed_.replicas_reached(now)},
             {"releasing", (devices_ && devices_->awaits_a_successor()) || intake_.saver().is_spool_behind() ||
-                              (devices_ && devices_->frames_released() > 0)},
+                              (devices_ && devices_->has_second_copies())},
             {"holding", (devices_ && devices_->owes_frames()) || intake_.saver().has_unanswered_backfill()},
             {"spooling", intake_.saver().has_spooled_frames()},
             {"spool_losses", spool_losses()},
@@ -229,6 +238,43 @@ class Concentrator final : public node::Node {
       list.push_back(
           {{"station", kind.first}, {"too_old", kind.second == Loss::too_old}, {"frames", frames}});
     return list;
+  }
+
+  // Their files go only once the spool's have their frames. It blocks.
+  void take_over_leavings(Instant now) {
+    const site::NodeSpec* self = site_->find_node(host_.self());
+    if (self == nullptr) return;
+    const station::ClockReading clock = surroundings_.read_boot_clock();
+    const std::string failure = try_on_disk([&] {
+      Leavings leavings = read_leavings(host_.disk(), clock);
+      for (const std::string& damage : leavings.damage) log::warn("some held frames are lost: {}", damage);
+      const std::set<std::string> unknown = file_leavings(
+          leavings, {*site_, *self, false, {clock.boot, host_.steady_time(), now}, surroundings_.network->now()},
+          [this](const SpoolRecord& record) { intake_.saver().take_left(record); });
+      for (const std::string& stream : unknown)
+        log::warn("device {}: its held frames stay on the disk, as no model says whose they are", stream);
+      const std::vector<std::string> files = std::move(leavings.files);
+      devices_->inherit(std::move(leavings));
+      if (files.empty() || !intake_.saver().sync_spool() || !unknown.empty()) return;
+      for (const std::string& name : files) host_.disk().remove(name);
+    });
+    if (!failure.empty()) log::warn("what its last process left can't be taken over: {}", failure);
+  }
+
+  // One node's word may be outdated, so it counts only while no other takes this concentrator's link.
+  void on_dismissal(node::Peer from) {
+    if (links_to_the_core_ > 0 || std::exchange(is_dismissed_, true)) return;
+    log::warn("{} says that this concentrator is banned or revoked, so it leaves its devices to others",
+              site::name_of_node(*site_, static_cast<NodeId>(from.id)));
+  }
+
+  wire::ModelPrepared prepare(Instant now, const std::string& model) {
+    if (host_.loop() == nullptr || !site_->history) return {.is_done = true};
+    wire::ModelPrepared answer = devices_->coming().prepare(site_, model);
+    for (const auto& station : stations_) {
+      if (station->is_heard(rate().at_or_before(now))) answer.delivered.push_back(station->id);
+    }
+    return answer;
   }
 
   Station* find(StationId id) { return id < by_id_.size() ? by_id_[id] : nullptr; }
@@ -298,7 +344,7 @@ class Concentrator final : public node::Node {
 
   // Whether a model has come near, taken effect or been left behind since the roster was read.
   [[nodiscard]] bool is_roster_stale(Slot current) const {
-    const std::array<Slot, 4> offsets{rate().slots_in(PlainDevices::publishers_lead),
+    const std::array<Slot, 5> offsets{-rate().slots_in(PlainDevices::passed_on_after_a_move), rate().slots_in(PlainDevices::publishers_lead),
                                       rate().slots_in(PlainDevices::lead), 0,
                                       -rate().slots_in(PlainDevices::linger)};
     return std::ranges::any_of(offsets, [&](Slot offset) {
@@ -370,7 +416,7 @@ class Concentrator final : public node::Node {
 
   void on_device_frame(const frames::ConfigurationPtr& configuration, ByteView frame,
                        const devices::Arrival& arrival) {
-    const Duration held = net::steady_clock() - arrival.at;
+    const Duration held = surroundings_.network->now() - arrival.at;
     const Instant now = host_.loop_time();
     intake_.take(now, admit_plain(configuration->station), configuration, frame, {}, arrival.live,
                  {.least = held, .most = held + arrival.doubt, .archive_only = arrival.may_be_misread},
@@ -442,8 +488,8 @@ class Concentrator final : public node::Node {
 
   void tend_devices(Instant now) {
     const PlainDevices::Reach reach{feed_.reaches_a_cell(now), intake_.replicator().can_save(),
-                                    feed_.replicas_reached(now) > 0};
-    devices_->tick(now, reach, intake_.saver().is_spool_behind());
+                                    feed_.replicas_reached(now) > 0, is_dismissed_, intake_.saver().is_spool_full()};
+    devices_->tick(now, reach);
     const std::optional<wire::StandInWaits> word = devices_->take_word_for_stores(reach);
     if (!word) return;
     for (const site::NodeSpec& node : site_->nodes) {
@@ -471,6 +517,7 @@ class Concentrator final : public node::Node {
   }
 
   node::Host& host_;
+  Surroundings surroundings_;  // With no network, it reads no plain devices.
   site::SitePtr site_;
   bool is_restored_ = site::restored_at(*site_).has_value();
   LostKeys lost_keys_;
@@ -482,11 +529,13 @@ class Concentrator final : public node::Node {
   bool doubted_clock_ = false;  // Then.
   Duration started_{};
   bool draining_ = false;
+  int links_to_the_core_ = 0;  // To estimators and stores.
+  bool is_dismissed_ = false;
 
   CellFeeds feed_;
   Intake intake_;
   Witness witness_{host_};
-  std::optional<PlainDevices> devices_;  // Only on real sockets.
+  std::optional<PlainDevices> devices_;
   Watermark watermark_;
   Pacer pacer_;
   Instant read_through_;       // All frames that had come by then have been taken in.
@@ -510,7 +559,14 @@ class Concentrator final : public node::Node {
 }  // namespace
 
 std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site) {
-  return std::make_unique<Concentrator>(host, std::move(site));
+  if (host.loop() == nullptr) return make_node_in(host, std::move(site), {});
+  return make_node_in(
+      host, std::move(site),
+      {std::make_unique<devices::SocketNetwork>(*host.loop()), agent::read_boot_clock, free_memory_bytes});
+}
+
+std::unique_ptr<node::Node> make_node_in(node::Host& host, site::SitePtr site, Surroundings surroundings) {
+  return std::make_unique<Concentrator>(host, std::move(site), std::move(surroundings));
 }
 
 }  // namespace meridian::concentrator

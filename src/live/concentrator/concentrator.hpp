@@ -7,6 +7,11 @@
 
 namespace meridian::concentrator {
 
+struct Surroundings;
+
+// It reads plain devices only if the host has a loop.
 std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site);
+// It reads them in these surroundings, as those of the seeded simulation.
+std::unique_ptr<node::Node> make_node_in(node::Host& host, site::SitePtr site, Surroundings surroundings);
 
 }  // namespace meridian::concentrator

@@ -42,6 +42,13 @@ bool carries_votes(Role from, Role to) {
 
 static_assert(Join::current_protocol == static_cast<std::uint32_t>(site::Release::current));
 
+// Not one that is merely unknown, as this node may be the one that has missed a change.
+bool is_dismissed(const site::Site& site, const Identity& identity) {
+  const site::NodeSpec* node = site.find_node(identity.name);
+  return identity.role == Role::concentrator &&
+         (site.revoked_serials.contains(identity.serial) || (node != nullptr && node->banned));
+}
+
 Digest name_of(const net::Stream& stream) { return stream.export_key("meridian control"); }
 
 }  // namespace
@@ -280,6 +287,8 @@ void Mesh::join_control(Link& control, const JoinControl& join) {
 
 void Mesh::on_accepted(const net::ConnectionPtr& connection) {
   const auto peer = admit(connection->peer, last_link_id_ + 1);
+  if (!peer && is_dismissed(*site_, connection->peer))
+    return net::Stream(loop_, connection, {}, {}).send(encode(Dismissal{}));
   if (!peer || !tls_->still_trusts(connection->session.get())) return;
   if (is_user(peer->role) && !has_room_for(peer->role, connection->peer)) return;
   if (is_user(peer->role) && self_.role == Role::gateway) connection->socket.hold_little_unsent();
@@ -291,6 +300,8 @@ void Mesh::on_accepted(const net::ConnectionPtr& connection) {
 }
 
 void Mesh::on_first_message(Link& link, ByteView message) {
+  if (kind_of(message) == Dismissal::kind && link.dialled && self_.role == Role::concentrator)
+    return pass_on(link, message);
   if (kind_of(message) == JoinControl::kind && !link.dialled)
     return join_control(link, decode<JoinControl>(message));
   if (kind_of(message) != Join::kind && link.peer.role == Role::gateway && !link.dialled) {

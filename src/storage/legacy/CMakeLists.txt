@@ -1,1 +1,1 @@
-meridian_library(legacy meridian_archive)
+meridian_library(legacy meridian_agent meridian_archive)

@@ -79,12 +79,13 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
   CLI::App& removing =
       verbs.add("remove", "Move a node's work to the others, and revoke its credential", [options] {
         changes::ChangeClient change_client = changes::open_change_client(options->folder);
-        operations::remove_node(change_client, options->name, options->note, print_line);
+        operations::remove_node(change_client, options->name, options->force, options->note, print_line);
         fmt::print("Removed {}.\n", options->name);
         warn_of_zones(*change_client.site());
       });
   options->add_site_and_note(removing);
   removing.add_option("NODE", options->name, "Its name")->required();
+  removing.add_flag("--force", options->force, "Without waiting for STTP publishers to answer their next readers");
 
   CLI::App& salvaging = verbs.add(
       "salvage", "Save the frames that wait on a removed or replaced concentrator's disk", [options] {

@@ -6,10 +6,10 @@ import time
 import pytest
 from asking import running
 from circuit import chain, iso
-from harness import basis_of, meridian, read_rows, wait_for, write_rows
+from harness import basis_of, end as end_process, meridian, read_rows, wait_for, write_rows
 from lab import edit_rows, is_whole, let_pass, next_second, promise, rows_of, soon, time_of
 from shelves import saved_span
-from devices.test_devices import always, announce_a_change, never
+from devices.test_devices import CONFIGURATION_CHANGING, always, announce_a_change, never, promise_archived
 from devices.test_publishers import archived_second, publisher, reading
 from devices.test_readers import edit_station
 
@@ -25,7 +25,7 @@ def test_a_device_with_one_path_loses_no_frame_while_its_concentrators_are_cut_o
     promise(soon(lambda: not site.lacking(1, start, end), 8), f"{site.lacking(1, start, end)} are lost")
 
 
-def test_a_concentrator_that_is_cut_off_lets_go_of_a_device_that_leaves_other_clients_waiting(lab):
+def test_a_concentrator_without_estimators_lets_go_of_a_device_that_leaves_other_clients_waiting(lab):
     site = lab.wired(paths=1)
     meter, serve = site.meters[1], site.meters[1]._serve
 
@@ -36,8 +36,9 @@ def test_a_concentrator_that_is_cut_off_lets_go_of_a_device_that_leaves_other_cl
     meter._serve = serve_one_at_a_time
     names = site.begin().role("concentrator")
     reader = wait_for(lambda: next((one for one in names if site.report(one)["stations"]), None), "a reader")
-    site.cut([reader], site.nodes.keys() - {reader})
-    promise(soon(lambda: not site.lacking(1, *let_pass(1)), 40), "no frame of the device is archived")
+    site.cut([reader], site.role("estimator"))
+    promise(soon(lambda: any(site.says("stations", one) for one in names if one != reader), 40),
+            "no stand-in gets the device")
 
 
 def make_give_way(site, reader):
@@ -62,17 +63,16 @@ def stand_in_that_has_given_way(lab, serves_newest):
     return site
 
 
-def test_a_device_that_has_hung_up_a_few_times_fails_over_from_a_stand_in_that_is_cut_off(lab):
+def test_a_device_that_has_hung_up_a_few_times_fails_over_from_a_stand_in_without_estimators(lab):
     site = stand_in_that_has_given_way(lab, serves_newest=False)
-    site.cut(["concentrator-2"], site.nodes.keys() - {"concentrator-2"})
-    promise(soon(lambda: not site.lacking(1, *let_pass(1)), 40), "no frame of the device is archived")
+    site.cut(["concentrator-2"], site.role("estimator"))
+    promise(soon(lambda: site.says("stations", "concentrator-3"), 40), "no other stand-in gets the device")
 
 
-def test_a_stand_in_that_is_cut_off_does_not_give_way_to_its_own_second_connection(lab):
+def test_a_stand_in_that_is_cut_off_goes_on_reading_though_it_has_given_way(lab):
     site = stand_in_that_has_given_way(lab, serves_newest=True)
     site.cut(site.role("concentrator"), site.role("store", "estimator", "gateway"))
-    time.sleep(8)  # Its first try is over by then, and the next comes 16 s after that one.
-    span = let_pass(4)
+    span = let_pass(12)
     lab.heal()
     promise(soon(lambda: not site.lacking(1, *span), 30), "nobody read the device")
 
@@ -218,7 +218,7 @@ def test_held_frames_are_archived_though_their_concentrator_does_not_read_the_de
         site.change_model("model activate", "moved")
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "another reader")
     time.sleep(3)
-    assert not has_all_frames(site, *span)
+    assert has_all_frames(site, *span) == ("hangs" not in case)
     site.start(reader)
     promise(soon(lambda: has_all_frames(site, *span), 40), "they stay on its disk")
 
@@ -252,7 +252,7 @@ def test_held_frames_go_by_their_own_model_though_a_shared_stream_has_changed_me
     for swap in range(swaps):
         site.change_model("model activate", "fewer" if swap % 2 else "swapped")
     time.sleep(max(0, back_at - time.time()))
-    assert not any(has_all_frames(site, *span, station) for station in site.meters)
+    assert all(has_all_frames(site, *span, station) for station in site.meters)
     site.start("concentrator-1")
     for station in site.meters:
         promise(soon(lambda: has_all_frames(site, *span, station), 25), f"station {station}'s are lost")
@@ -274,7 +274,7 @@ def test_frames_that_were_held_just_after_a_move_outlast_a_long_absence(lab):
     time.sleep(1)
     site.kill("concentrator-1")
     time.sleep(MODELS_KEPT_S)
-    assert not has_all_frames(site, *span)
+    assert has_all_frames(site, *span)
     site.start("concentrator-1")
     promise(soon(lambda: has_all_frames(site, *span), 25), "the frames that only it got are lost")
 
@@ -315,3 +315,46 @@ def test_a_stand_in_that_hears_no_estimators_dials_again_after_it_has_given_way(
     time.sleep(3)  # Their last wishes lapse.
     make_give_way(site, "concentrator-2")
     promise(soon(lambda: not site.lacking(1, *let_pass(1)), 45), "it has left the device to nobody")
+
+
+def test_a_device_that_takes_one_client_loses_no_frame_while_its_concentrators_are_cut_off(lab):
+    site = lab.wired(paths=1)
+    site.meters[1].clients_max = 1
+    saved_span(site.begin())
+    start = next_second()
+    site.cut(site.role("concentrator"), site.role("store", "estimator", "gateway"))
+
+    def unread():
+        sent = [number for number in site.meters[1].delivered if number >= start * site.rate]
+        return sent and sent[-1] + 1 - sent[0] - len(sent)
+
+    promise(not (count := soon(unread, 40)), f"nobody has read {count} frames")
+
+
+def test_the_removal_of_a_concentrator_that_is_down_loses_no_held_frame(lab):
+    site = lab.wired(paths=1).begin()
+    wait_for(lambda: not any(site.says("stations", f"concentrator-{n}") for n in (2, 3)), "one reader")
+    meter, disk = site.meters[1], site.data_folder("concentrator-1")
+    meter.clients_max, meter.describes = 1, never
+    time.sleep(0.5)
+    meter.statuses[1] = CONFIGURATION_CHANGING
+    span = let_pass(2)
+    end_process(site.running["concentrator-1"])
+    meter.statuses[1], meter.describes = 0, always
+    site.run("roster remove", "concentrator-1")
+    site.run("roster salvage", "concentrator-1", disk, check=False)
+    archived_second(site, 1)
+    promise_archived(site, 1, *span, patience_s=2)
+
+
+def test_a_removal_loses_no_frame_of_a_publisher_that_takes_a_minute_to_answer(lab):
+    source = publisher(lab)
+    site = reading(lab, source, "--concentrators", 4, paths=1)
+    archived_second(site, 1)
+    await_only_reader(site, "concentrator-1")
+    source.metadata_s, start = 60, next_second()
+    site.run("roster remove", "concentrator-1")
+    end = let_pass(2)[1]
+    assert not site.lacking(1, start, start + 10)
+    promise(soon(lambda: not site.lacking(1, start, end), 2),
+            f"{site.lacking(1, start, end)} frames are lost")

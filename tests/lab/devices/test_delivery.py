@@ -1,5 +1,6 @@
 """A plain device is read by a concentrator that can deliver its frames, and none that it read is lost."""
 
+import shutil
 import time
 
 import pytest
@@ -21,9 +22,29 @@ def test_a_concentrator_that_is_banned_over_http_lets_go_of_its_device(lab):
     promise(soon(lambda: not site.lacking(1, *let_pass(1)), 8), "no frame of the device is archived")
 
 
-def test_a_concentrator_that_is_cut_off_lets_go_of_its_device(lab):
+def test_a_concentrator_that_is_cut_off_keeps_its_device_and_saves_its_frames_afterwards(lab):
     site, _ = site_whose_only_reader_is_cut_off(lab)
-    promise(soon(lambda: not site.lacking(1, *let_pass(1)), 8), "no frame of the device is archived")
+    span = let_pass(2)
+    lab.heal()
+    promise_archived(site, 1, span[0] - 4, let_pass(3)[1], patience_s=8)
+
+
+@pytest.mark.parametrize("dismissal", ["ban", "roster remove"])
+def test_a_concentrator_that_missed_its_dismissal_lets_go_when_a_node_refuses_it(lab, dismissal):
+    site = lab.wired(apart=[1], paths=1)
+    site.meters[1].clients_max = 1
+    site.begin().kill("concentrator-1")
+    shutil.copytree(site.folder, site.logs / "old", ignore=shutil.ignore_patterns("*-?"))
+    site.run(dismissal, "concentrator-1")
+    core = site.role("store", "estimator")
+    site.kill("concentrator-2", "concentrator-3")
+    for name in core:
+        site.pause(name)
+    site.launch("concentrator-1", folder=site.logs / "old")
+    wait_for(lambda: any(site.meters[1]._clients.values()), "it to read the device")
+    for name in core:
+        site.resume(name)
+    promise(soon(lambda: not site.meters[1]._clients, 20), "it keeps the device from its stand-ins")
 
 
 def test_a_device_with_one_path_loses_only_a_moment_to_a_dead_concentrator_and_that_is_told(lab):

@@ -5,7 +5,7 @@ import time
 from circuit import iso
 from devices.test_devices import promise_archived
 from devices.test_publishers import archived_second, publisher, reading
-from devices.test_readers import remarks
+from devices.test_readers import edit_station, remarks
 from harness import meridian
 from http_client import Api
 from lab import edit_rows, next_second, promise
@@ -73,3 +73,21 @@ def test_a_model_that_corrects_the_nominal_frequency_costs_no_frame(lab):
         assert next(frame for frame in split_frames(answer.read()) if frame[1] >> 4 in (3, 5))[-7] == 1
     promise_archived(site, 1, start, span[1])
     assert set(remarks(site, 1, (start, span[1]))) == {""}
+
+
+def test_a_model_that_cannot_wait_loses_no_frame_of_a_new_publisher(lab):
+    site, successor = lab.wired(addresses={1: publisher(lab).address(1)}), publisher(lab)
+    site.start(*site.nodes)
+    site.wait_ready()
+    successor.metadata_s = 12
+    site.stage("moved", edit_station(1, lambda row: {"address": successor.address(1)}))
+    archived_second(site, 1)
+    start = next_second()
+    site.run("model activate", "initial", "--at", iso(start + 11))
+    refused = site.run("model activate", "moved", check=False)
+    assert refused.returncode == 1 and "nothing was changed" in refused.stderr and "--force" in refused.stderr
+    time.sleep(max(0, start + 11 - time.time()))
+    archived_second(site, 1)
+    promise_archived(site, 1, start, start + 11, patience_s=2)
+    successor.metadata_s = 60
+    site.run("model activate", "moved", "--force")

@@ -1,7 +1,11 @@
 """Devices through the upgrade of a running site."""
 
 import shutil
+import time
 
+import pytest
+from devices.test_absent_concentrators import await_only_reader
+from devices.test_devices import CONFIGURATION_CHANGING, always, never, promise_archived
 from harness import BINARY, wait_for
 from lab import built, edit_rows, let_pass, next_second
 
@@ -28,3 +32,28 @@ def test_an_upgrade_loses_no_frame_of_an_agent_or_of_a_device_with_two_paths(lab
     wait_for(lambda: site.lacking(1, start, until) == site.lacking(3, start, until) == 0, "every frame")
     print("one path lost", site.lacking(2, start, until))
     site.let_be_saved(1, 2)
+
+
+@pytest.mark.parametrize("way", ["restart", "salvage"])
+def test_the_frames_that_release_0_5_held_as_it_was_killed_are_archived(lab, monkeypatch, way):
+    monkeypatch.setattr("harness.BINARY", built("released/0.5.0/build/meridian"))
+    site = lab.wired(paths=1).begin()
+    await_only_reader(site, "concentrator-1")
+    meter, disk = site.meters[1], site.data_folder("concentrator-1")
+    meter.clients_max, meter.describes, meter.statuses[1] = 1, never, CONFIGURATION_CHANGING
+    span = let_pass(2)
+    wait_for(lambda: time.time() - span[1] > 0.5, "their sync")
+    site.kill(*site.nodes)
+    assert list(disk.glob("held-*"))
+    meter.silent, meter.describes = True, always
+    monkeypatch.setattr("harness.BINARY", BINARY)
+    site.start(*site.nodes.keys() - {"concentrator-1"})
+    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
+    assert site.lacking(1, *span)
+    if way == "restart":
+        site.start("concentrator-1")
+        wait_for(lambda: not list(disk.glob("held-*")), "the files to go")
+    else:
+        site.run("roster salvage", "concentrator-1", disk)
+    for station in site.meters:
+        promise_archived(site, station, *span, patience_s=20)

@@ -38,6 +38,7 @@ void give_groups_their_own_nodes(site::Site& site) {
 site::SitePtr make_site(std::uint64_t seed, const Layout& layout) {
   grid::Model model = make_ring(layout.stations);
   for (grid::Station& station : model.stations) station.paths = layout.paths;
+  if (layout.edit_model) layout.edit_model(model);
   if (layout.substations) {
     for (grid::Bus& bus : model.network.buses) bus.substation = std::min(bus.substation, 2);
     grid::add_substations(model.network);
@@ -108,6 +109,7 @@ Cluster::Cluster(std::uint64_t seed, const Layout& its_layout)
 
   for (const site::NodeSpec& node : site->nodes) hosts_[node.role].push_back(&add_machine(node));
   for (const grid::Station& station : site->model_at(0)->stations) {
+    if (!station.address.empty()) continue;
     SimulatedHost& host = world.add({Role::station, station.id}, [this](SimulatedHost& self) {
       return std::make_unique<SimulatedStation>(self, site, audit);
     });
@@ -135,7 +137,12 @@ SimulatedHost& Cluster::add_machine(const site::NodeSpec& node) {
                                                          : gateway::make_node;
   SimulatedHost& host = world.add({node.role, node.id}, [=, this](SimulatedHost& self) {
     const auto other = other_bundles.find(self.self());
-    return changes::make_node(self, other != other_bundles.end() ? other->second : site, make_node);
+    const auto make_role = [&](node::Host& its_host, site::SitePtr its_site) {
+      return node.role == Role::concentrator && layout.surround
+                 ? concentrator::make_node_in(its_host, std::move(its_site), layout.surround(self))
+                 : make_node(its_host, std::move(its_site));
+    };
+    return changes::make_node(self, other != other_bundles.end() ? other->second : site, make_role);
   });
   host.zone = node.id % zones;
   if (node.role == Role::estimator) {

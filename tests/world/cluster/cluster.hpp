@@ -2,6 +2,7 @@
 
 #include "archive/reader/reader.hpp"
 #include "changes/messages.hpp"
+#include "concentrator/surroundings.hpp"
 #include "site/history/change.hpp"
 #include "world/cluster/clients.hpp"
 
@@ -22,6 +23,9 @@ struct Layout {
   int cells = 1;   // Equal arcs of the ring. With its halo each lacks some stations if it has over 12.
   int groups = 0;  // Each has `stores` stores, and if there are several, a gateway.
   bool substations = false;  // The last switch is open, and between two buses.
+  // For plain devices. A station that is given an address has no machine of its own.
+  std::function<void(grid::Model&)> edit_model;
+  std::function<concentrator::Surroundings(SimulatedHost&)> surround;
 };
 
 // Runs of cells and of shards, as even as can be.

@@ -35,6 +35,7 @@ class SimulatedHost final : public node::Host {
   void adopt_site(site::SitePtr site) override;
   void wake_by(Instant time) override;
   [[nodiscard]] Duration steady_time() const override { return steady(); }
+  [[nodiscard]] Instant loop_time() const override { return now(); }
   node::Worker& make_worker(const std::string& name, int threads, node::Priority priority) override;
   SimulatedDisk& disk() override { return disk_; }
   std::uint64_t random() override;

@@ -6,6 +6,9 @@ namespace {
 constexpr Duration link_tick_interval = 80ms;
 static_assert(link_tick_interval < PauseWatch::pause_least);
 constexpr Duration bytes_patience = 12s;  // A publisher with nothing to send says so every five seconds.
+// Some say nothing while they prepare their metadata. One that has died is as silent, so only every other
+// connection waits this long.
+constexpr Duration slow_metadata_patience = 100s;
 constexpr Duration values_patience = 60s;
 constexpr Duration values_missed_after = 3s;
 constexpr Duration first_redial = 100ms;
@@ -41,7 +44,8 @@ void PublisherLink::tick() {
                        publisher ? dial(*publisher) : disconnect(failure);
                      });
   } else if (attempt_ && !pauses_.has_just_ended(now) &&
-             (now - heard_at_ > bytes_patience || now - values_at_ > values_patience)) {
+             is_overdue(now)) {
+    awaits_slow_metadata_ = session_ && !metadata_ && !awaits_slow_metadata_;
     disconnect(metadata_ ? "it sends no data" : "it doesn't answer as an STTP publisher does");
   } else if (tls_ && session_ && stream_->is_open()) {
     try {
@@ -56,6 +60,11 @@ void PublisherLink::tick() {
     if (session_->repeat_refused_request() && !aside_ && stream_->is_open()) ask_aside();
   }
   tell_state();
+}
+
+bool PublisherLink::is_overdue(Duration now) const {
+  if (session_ && !metadata_ && awaits_slow_metadata_) return now - dialled_at_ > slow_metadata_patience;
+  return now - heard_at_ > bytes_patience || now - values_at_ > values_patience;
 }
 
 void PublisherLink::dial(const net::Endpoint& publisher) {
@@ -101,6 +110,7 @@ void PublisherLink::start_session() {
       .send = [this](ByteView bytes) { stream_->write(bytes); },
       .on_metadata =
           [this](sttp::Metadata metadata) {
+            if (!metadata_) values_at_ = net::steady_clock();
             metadata_ = std::move(metadata);
             if (handlers_.on_metadata) handlers_.on_metadata(*metadata_);
             want(wanted_);
@@ -120,6 +130,7 @@ void PublisherLink::start_session() {
 
 void PublisherLink::hand_on(StationFrames::Frame frame) {
   frame.arrival = pauses_.date(frame.arrival, frame.stamp);
+  frame.arrival.stamp = frame.stamp;
   handlers_.on_frame(std::move(frame));
 }
 

@@ -33,6 +33,7 @@ class PublisherLink {
 
  private:
   void tick();
+  [[nodiscard]] bool is_overdue(Duration now) const;
   void dial(const net::Endpoint& publisher);
   void ask_aside();
   void start_session();
@@ -61,6 +62,7 @@ class PublisherLink {
   PauseWatch pauses_{net::steady_clock()};
   Duration redial_at_{}, repeat_at_{}, aside_at_{};
   int failures_ = 0;  // In a row.
+  bool awaits_slow_metadata_ = false;
   std::string failure_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "devices/sttp/sttp_reader.hpp"
 #include "node/node.hpp"
+#include "wire/model_preparation.hpp"
 
 namespace meridian::concentrator {
 
@@ -14,13 +15,19 @@ int rank_on_list(const site::Site& site, NodeId self, const grid::Station& stati
 // model's notice. Their frames go nowhere until that model has come and they are taken over.
 class ComingPublishers {
  public:
-  using IsRead = std::function<bool(const std::string& stream)>;
+  // A stream's reader under the models that are in force.
+  struct Present {
+    const devices::Source* reader = nullptr;
+    bool stays = false;  // It doesn't only stand in.
+  };
+  using FindPresent = std::function<Present(const std::string& stream)>;
 
   // The host has a loop.
-  ComingPublishers(node::Host& host, IsRead is_read) : host_(host), is_read_(std::move(is_read)) {}
+  ComingPublishers(node::Host& host, FindPresent find_present) : host_(host), find_present_(std::move(find_present)) {}
 
   // See wire::PrepareModel. One model is prepared at a time.
-  bool prepare(const site::SitePtr& site, const std::string& name);
+  // It leaves `delivered` empty.
+  wire::ModelPrepared prepare(const site::SitePtr& site, const std::string& name);
   // Null if there is none for that stream.
   std::unique_ptr<devices::SttpReader> take(const std::string& stream);
 
@@ -28,11 +35,12 @@ class ComingPublishers {
   void subscribe(const site::Site& site, const std::vector<grid::Station>& stations);
 
   node::Host& host_;
-  IsRead is_read_;
+  FindPresent find_present_;
   node::Worker& unpacking_ = host_.make_worker("model", 1, node::Priority::normal);
   bool is_unpacking_ = false;
   std::optional<Digest> model_;
   std::map<std::string, std::unique_ptr<devices::SttpReader>> readers_;
+  std::map<std::string, std::vector<devices::WantedStation>> listed_;  // All of that model's, by stream.
   net::Timer expiry_{*host_.loop(), [this] {
                        model_.reset();
                        readers_.clear();

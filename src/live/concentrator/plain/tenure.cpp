@@ -8,65 +8,66 @@ namespace {
 
 constexpr int retry_growth = 8;
 constexpr Duration retry_max = 24h;
-constexpr Duration give_way_least = 4s;
-// A try by one that is cut off costs a working reader some frames, and helps only if that has died.
-constexpr Duration yield_least = 5min;
+constexpr Duration absence_least = 4s;
 constexpr Duration try_time = 60s;  // A try that lasts so long has succeeded.
-// By then the estimators have asked for a stand-in, and that is dialling.
+// When a cut heals, a store may tell of a stand-in before the estimators are heard again.
 constexpr Duration patience_least = 2s;
 constexpr Duration return_time_max = 5s;  // If it is away for longer, another had the device.
-// More than it takes those further down the list to give way, so that not all do when all are cut off.
-constexpr int evictions_to_yield = 5;
+// A rival answers each new connection with one of its own. A device that does that so often in a row by
+// itself isn't working.
+constexpr int evictions_to_yield = 20, losses_to_yield = 5;
+constexpr int either_to_yield_again = 2;
 constexpr Duration between_losses_max = 15s;  // Each reader takes 3 s to notice one.
 
 }  // namespace
 
-void Tenure::Absence::begin(Duration now, Duration least) {
-  if (!is_on && now > until + try_time) length = {};
-  length = std::clamp(retry_growth * length, least, retry_max);
+bool Tenure::Absence::has_just_ended(Duration now) const { return length > 0s && now <= until + try_time; }
+
+void Tenure::Absence::begin(Duration now) {
+  length = has_just_ended(now) ? std::min(retry_growth * length, retry_max) : absence_least;
   until = now + length;
   is_on = true;
 }
 
+// Two readers of a device that serves only its newest client would evict each other for ever. The first on
+// the list never gives way, and of two that yield only the one that was evicted last does. So one reads on.
 Tenure::Step Tenure::review(Duration now, const View& view) {
-  yielding_.is_on &= view.is_cut_off && now < yielding_.until;
+  yielding_.is_on &= !view.hears_estimators && now < yielding_.until;
   giving_way_.is_on &= view.is_read || now < giving_way_.until;
   count_losses(now, view);
-  // It may have been banned or replaced, and would never be told.
-  if (view.is_cut_off && view.is_read && std::max(view.evictions, losses_) >= evictions_to_yield) {
+  const bool has_a_rival =
+      view.evictions >= evictions_to_yield || losses_ >= losses_to_yield ||
+      (yielding_.has_just_ended(now) && std::max(view.evictions, losses_) >= either_to_yield_again);
+  if (!view.hears_estimators && view.is_read && !view.is_connected && has_a_rival) {
     losses_ = 0;
-    yielding_.begin(now, yield_least);
+    yielding_.begin(now);
     return Step::yield;
   }
-  // Two readers of a device that serves only its newest client would evict each other for ever. The first on
-  // the list never gives way, so one always reads it.
-  if (!view.is_first && view.evictions >= (giving_way_.is_on ? 1 : 2)) {
-    giving_way_.begin(now, give_way_least);
+  if (!view.is_first && !giving_way_.is_on && view.evictions >= 2) {
+    giving_way_.begin(now);
     return Step::give_way;
   }
   return must_step_aside(now, view) ? Step::step_aside : Step::none;
 }
 
 void Tenure::count_losses(Duration now, const View& view) {
-  if (!view.is_cut_off || now - lost_at_ > between_losses_max) losses_ = 0;
+  if (view.hears_estimators || now - lost_at_ > between_losses_max) losses_ = 0;
   if (view.is_connected || !std::exchange(has_had_frames_, false) || !view.is_redirected) return;
   ++losses_;
   lost_at_ = now;
 }
 
-// Stores that are away are no reason. The estimators ask for no stand-in while they get the frames, and the
-// spool keeps those, so hanging up could only lose some. Nor are estimators that no stand-in reaches either.
+// The stand-in may be unable to reach the device, and each try then costs frames. So they get ever rarer.
 bool Tenure::must_step_aside(Duration now, const View& view) {
-  if (view.reaches_estimators || !view.is_only_path || now - connected_at_ > return_time_max)
-    useless_since_.reset();
-  if (!view.is_connected) return false;
-  connected_at_ = now;
-  if (!useless_since_) {
-    useless_since_ = now;
+  if (now - in_the_way_at_ > return_time_max) in_the_way_since_.reset();
+  if (!view.is_connected || !view.is_in_the_way) return false;
+  in_the_way_at_ = now;
+  if (!in_the_way_since_) {
+    in_the_way_since_ = now;
     patience_ = patience_least;
   }
-  if (now - *useless_since_ < patience_ || !view.may_be_awaited) return false;
-  useless_since_ = now;
+  if (now - *in_the_way_since_ < patience_) return false;
+  in_the_way_since_ = now;
   patience_ = std::min(retry_growth * patience_, retry_max);
   return true;
 }

@@ -6,31 +6,31 @@
 
 namespace meridian::concentrator {
 
-// Decides when a concentrator leaves a plain device to another. No device says who else wants it, so each
-// such choice is a guess. None stands: it is tried again, and ever more rarely, as each try can cost frames.
+// Decides when a concentrator leaves a plain device to another. A frame that nobody reads is lost, so that
+// takes evidence that another wants the device. Silence from the site is none.
 class Tenure {
  public:
   struct View {
     bool is_read = false;  // The device has a reader here,
     bool is_connected = false;
-    int evictions = 0;          // and that says so many.
-    bool is_first = false;      // On the device's list.
-    bool is_only_path = false;  // Over TCP, so the device may turn others away.
+    int evictions = 0;      // and that says so many.
+    bool is_first = false;  // On the device's list.
     // The device sends datagrams to whoever asked last, so another reader ends the stream without a word.
     bool is_redirected = false;
-    bool reaches_estimators = true;
-    bool is_cut_off = false;     // It reaches no estimator, and too few stores.
-    bool may_be_awaited = true;  // Unless the stores would tell of a stand-in that waits, and don't.
+    bool hears_estimators = true;  // Any of them, who would tell whether another delivers the device.
+    // The device may be turning others away, this reader's frames reach no estimate, and either a store says
+    // that a stand-in waits or there is no room to keep them.
+    bool is_in_the_way = false;
   };
 
   enum class Step : std::uint8_t {
     none,
-    step_aside,  // Hang up for `aside_time`, in case a stand-in is being turned away.
-    give_way,    // Stop reading, and read as if the device had one path while `gives_way`.
+    step_aside,  // Hang up for `aside_time`.
+    give_way,    // While `gives_way`, read only if the estimators say that no better one delivers the device.
     yield,       // Stop reading while `yields`.
   };
 
-  // A reader of a one-path device dials every 0.4 s at least.
+  // A stand-in dials ten times a second, and may be far from the device.
   static constexpr Duration aside_time = 600ms;
 
   void note_frame() { has_had_frames_ = true; }
@@ -45,7 +45,8 @@ class Tenure {
     bool is_on = false;
     Duration until{}, length{};
 
-    void begin(Duration now, Duration least);
+    [[nodiscard]] bool has_just_ended(Duration now) const;
+    void begin(Duration now);
   };
 
   bool must_step_aside(Duration now, const View& view);
@@ -55,9 +56,9 @@ class Tenure {
   bool has_had_frames_ = false;  // On this connection.
   int losses_ = 0;               // Of a redirected stream, in quick succession.
   Duration lost_at_{};
-  std::optional<Duration> useless_since_;  // It has held the device since then, and reached no estimators.
+  std::optional<Duration> in_the_way_since_;
   Duration patience_{};
-  Duration connected_at_{};  // The last time that it was.
+  Duration in_the_way_at_{};  // The last time that it was.
 };
 
 }  // namespace meridian::concentrator

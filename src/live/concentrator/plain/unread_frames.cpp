@@ -57,8 +57,8 @@ void UnreadWriter::write() const {
   close(file);
 }
 
-std::vector<HeldChunk> read_unread_frames(ByteView content) {
-  std::vector<HeldChunk> chunks;
+std::vector<UnreadFrames> read_unread_frames(ByteView content) {
+  std::vector<UnreadFrames> chunks;
   for (UnreadHead head; content.size() >= sizeof head;) {
     std::memcpy(&head, content.data(), sizeof head);
     ByteView rest = content.subspan(sizeof head);
@@ -67,15 +67,15 @@ std::vector<HeldChunk> read_unread_frames(ByteView content) {
       content = content.subspan(1);
       continue;
     }
-    HeldChunk& chunk =
-        chunks.emplace_back(HeldChunk{std::string(as_text(rest.first(head.name_bytes))), 0, head.boot});
+    UnreadFrames& chunk =
+        chunks.emplace_back(UnreadFrames{std::string(as_text(rest.first(head.name_bytes))), head.boot});
     rest = rest.subspan(head.name_bytes);
     const ByteView bytes = rest.first(std::min<std::size_t>(head.bytes, rest.size()));
     content = rest.subspan(bytes.size());
     const devices::Arrival arrival{false, head.at_us * 1us, head.age_max_us * 1us};
     c37118::Splitter().feed(bytes, [&](const c37118::Header& header, ByteView frame) {
       if (header.type == c37118::FrameType::data && header.stream_id == head.stream_id)
-        chunk.memory.held.push_back({{frame.begin(), frame.end()}, arrival});
+        chunk.frames.push_back({{frame.begin(), frame.end()}, arrival});
     });
   }
   return chunks;

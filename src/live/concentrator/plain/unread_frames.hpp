@@ -1,9 +1,11 @@
 #pragma once
 
 // What devices send to a process that hangs waits in its sockets, and would go with it. So as it is killed,
-// it moves those bytes to a file, and the next process takes them for frames that were held.
+// it moves those bytes to a file, and the next process archives them.
 
-#include "concentrator/plain/held_log.hpp"
+#include <filesystem>
+
+#include "devices/arrival.hpp"
 
 namespace meridian::concentrator {
 
@@ -31,7 +33,13 @@ class UnreadWriter {
   std::size_t size_ = 0;
 };
 
-// The sound data frames in such a file. The chunks have no numbers and no configurations.
-std::vector<HeldChunk> read_unread_frames(ByteView content);
+struct UnreadFrames {
+  std::string stream;
+  std::uint32_t boot = 0;  // Whose steady clock their arrivals go by.
+  std::vector<devices::KeptFrame> frames;
+};
+
+// The sound data frames in such a file.
+std::vector<UnreadFrames> read_unread_frames(ByteView content);
 
 }  // namespace meridian::concentrator

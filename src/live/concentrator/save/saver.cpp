@@ -59,7 +59,7 @@ void Saver::open_spool(Judge judge, Spool::FreeMemory free_memory) {
 void Saver::on_stop() {
   if (!spool_) return;
   spool_copies(Duration::max());
-  spool_->finish();
+  spool_->write_and_sync_all();
 }
 
 bool Saver::has_spooled_frames() const {
@@ -80,7 +80,9 @@ void Saver::save_extra(Instant now, const Judged& frame) {
   Station& station = frame.station;
   if (station.frames_held < Station::extra_held_max && station.pay_for_extra_frame(*frame.configuration))
     return save(now, frame);
-  frame.origin.is_plain() ? lose(over_limit_, frame.origin) : count(over_limit_);
+  if (!frame.origin.is_plain()) return count(over_limit_);
+  const wire::FrameRecord& record = frame.record;
+  spool({frame.configuration, record.frame, Filing{record.slot, record.delay_ms, frame.lead}}, frame.origin, false);
 }
 
 bool Saver::has_room_for_extra(const Station& station) {
@@ -129,17 +131,20 @@ void Saver::save_plain(Instant now, const Judged& frame, Urgency urgency) {
                                                         frame.configuration,
                                                         {record.frame.begin(), record.frame.end()},
                                                         filing});
-  } else if (spool_->is_full()) {
-    lose(turned_away_, frame.origin);
   } else {
-    spool_->add({frame.configuration, record.frame, filing});
+    spool({frame.configuration, record.frame, filing}, frame.origin, true);
   }
+}
+
+// A station that is past its allowance may be flooding, so it leaves half of the room to the others.
+void Saver::spool(const SpoolRecord& record, Origin origin, bool is_paid_for) {
+  if (!is_paid_for && spool_->is_over_half_full()) return lose(over_limit_, origin);
+  spool_->is_full() ? lose(turned_away_, origin) : spool_->add(record);
 }
 
 void Saver::keep(Station& station, const SpoolRecord& record) {
   station.is_plain = true;
-  if (!station.pay_for_extra_frame(*record.configuration)) return lose(over_limit_, {station.id});
-  spool_->is_full() ? lose(turned_away_, {station.id}) : spool_->add(record);
+  spool(record, {station.id}, station.pay_for_extra_frame(*record.configuration));
 }
 
 bool Saver::take_salvaged(ByteView records, int format) {

@@ -51,6 +51,9 @@ class Saver {
   [[nodiscard]] bool has_room_for_extra(const Station& station);
   // A plain device's frame that has no verdict yet.
   void keep(Station& station, const SpoolRecord& record);
+  // The same of an earlier process. It is safe once `sync_spool`, which blocks, has returned true.
+  void take_left(const SpoolRecord& record) { spool_->add(record); }
+  [[nodiscard]] bool sync_spool() { return spool_->write_and_sync_all(); }
   // The content of a file of another concentrator's spool. False if there is no room for it now.
   [[nodiscard]] bool take_salvaged(ByteView records, int format);
   void refuse(Station& station, Origin origin, Loss loss = Loss::over_a_limit);  // For good.
@@ -71,6 +74,7 @@ class Saver {
   [[nodiscard]] bool has_unanswered_backfill() const;
   // Whether a plain device's frame has been only in memory for over a second, as the disk fails.
   [[nodiscard]] bool is_spool_behind() const { return spool_ && spool_->is_behind(); }
+  [[nodiscard]] bool is_spool_full() const { return spool_ && spool_->is_full(); }
   [[nodiscard]] bool is_spool_pressed() const { return spool_ && spool_->is_over_half_full(); }
   [[nodiscard]] bool has_room_to_spare() const { return spool_->has_room_to_spare(); }
 
@@ -112,6 +116,7 @@ class Saver {
   };
 
   void save_plain(Instant now, const Judged& frame, archive::Urgency urgency);
+  void spool(const SpoolRecord& record, Origin origin, bool is_paid_for);
   std::optional<archive::Ticket> replicate(Instant now, const wire::FrameRecord& record,
                                            const SharedBytes& configuration, archive::Urgency urgency,
                                            const Held& held);

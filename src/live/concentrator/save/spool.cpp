@@ -22,7 +22,7 @@ constexpr std::size_t bytes_a_write_max = 8 << 20;
 constexpr std::size_t cached_bytes_max = 8 << 20;
 constexpr std::size_t memory_room_least = 48 << 20;  // About a minute of a full region.
 constexpr std::size_t live_reserve_bytes = memory_room_least / 2;
-constexpr std::size_t disk_bytes_max = std::size_t{4} << 30;
+constexpr std::uint64_t reserve_bytes_max = std::uint64_t{2} << 30;
 
 // Several times as long as a store takes to earn its allowances anew, or to learn of a new station. The
 // passes count too, as a page of a long backlog has few turns.
@@ -33,7 +33,14 @@ constexpr std::size_t known_configurations_max = 8;  // Of each station.
 // By then the other files have been read, and a device that pushes has described itself.
 constexpr Duration configuration_patience = 3min;
 
-void sync_files(Disk& disk, const std::set<std::string>& names) {
+// Of a disk or of memory, given what is free and what the spool has. A store may share either, and needs some
+// room before it can take the first of these frames.
+std::size_t room_in(std::uint64_t free_bytes, std::uint64_t own_bytes) {
+  const std::uint64_t all = free_bytes + own_bytes;
+  return all - std::min(all / 4, reserve_bytes_max);
+}
+
+void sync_files(Disk& disk, const std::vector<std::string>& names) {
   for (const std::string& name : names) {
     if (const auto file = disk.open(name)) file->sync();
   }
@@ -57,9 +64,8 @@ struct Spool::Chunk {
   std::size_t room = 0;         // For the whole spool, as the write found it.
   bool is_written = false;
 
-  // A store may share the disk, so the spool leaves as much free as it takes.
   void write(Disk& disk) {
-    room = std::min<std::uint64_t>(disk_bytes_max, (disk.free_bytes() + spool_bytes) / 2);
+    room = room_in(disk.free_bytes(), spool_bytes);
     if (spool_bytes > room) throw DiskFull("the spool has taken its {} MB", spool_bytes >> 20);
     const auto file = disk.open(name);
     (file ? file : disk.create(name))->write_at(offset, bytes);
@@ -70,11 +76,11 @@ struct Spool::Chunk {
 Spool::Spool(node::Host& host, FreeMemory free_memory)
     : host_(host),
       free_memory_(std::move(free_memory)),
-      memory_room_(memory_room_least),
       writing_(host.make_worker("spool", 1, node::Priority::normal)),
       syncing_(host.make_worker("spool-sync", 1, node::Priority::normal)),
       reading_(host.make_worker("spool-read", 1, node::Priority::normal)),
       written_through_(host.steady_time()) {
+  look_at_memory();
   const std::string failure = try_on_disk([&] {
     for (const std::string& name : host_.disk().list()) {
       if (const std::optional<int> format = spool_format_of(name))
@@ -86,7 +92,7 @@ Spool::Spool(node::Host& host, FreeMemory free_memory)
 
 bool Spool::is_full() const { return memory_bytes_ >= memory_room_; }
 bool Spool::has_room_to_spare() const {
-  return memory_bytes_ + live_reserve_bytes < (has_failed_ ? memory_room_ : memory_room_least);
+  return memory_bytes_ + live_reserve_bytes < (has_failed_ || has_failed_to_sync_ ? memory_room_ : memory_room_least);
 }
 bool Spool::is_over_half_full() const { return has_failed_ || disk_bytes_ > disk_room_ / 2; }
 bool Spool::has_frames() const { return !std::ranges::all_of(pages_, &Page::is_settled); }
@@ -157,7 +163,7 @@ void Spool::forget_content(Page& page) {
 }
 
 void Spool::spare_memory(Page& page) {
-  if (memory_bytes_ > cached_bytes_max && !page.is_unwritten() && !is_in_use(page)) forget_content(page);
+  if (memory_bytes_ > cached_bytes_max && !page.is_unsynced() && !is_in_use(page)) forget_content(page);
 }
 
 void Spool::offer(const Taker& taker) {
@@ -239,7 +245,7 @@ void Spool::adopt(Page& page, SpoolFile file) {
   if (!page.is_counted || file.records != page.waits.size()) {
     if (page.taken > 0) return void(page.due = host_.steady_time() + pass_interval);
     if (!std::exchange(page.is_counted, true)) {
-      disk_bytes_ += page.written_bytes = file.content.size() + file.bytes_lost;
+      disk_bytes_ += page.synced_bytes = page.written_bytes = file.content.size() + file.bytes_lost;
       if (file.bytes_lost > 0)
         log::warn("the file '{}' is damaged or cut short, and {} bytes of frames are lost", page.name,
                   file.bytes_lost);
@@ -297,11 +303,9 @@ void Spool::tick() {
   if (memory_bytes_ > cached_bytes_max && steady >= next_look_at_memory_) look_at_memory();
 }
 
-// As on the disk, it leaves as much free as it takes.
 void Spool::look_at_memory() {
   next_look_at_memory_ = host_.steady_time() + memory_look_interval;
-  memory_room_ =
-      std::clamp<std::size_t>((free_memory_() + memory_bytes_) / 2, memory_room_least, disk_bytes_max);
+  memory_room_ = std::max(room_in(free_memory_(), memory_bytes_), memory_room_least);
 }
 
 std::vector<Spool::Chunk> Spool::unwritten_chunks(std::size_t bytes_max) {
@@ -337,18 +341,17 @@ void Spool::write() {
         is_writing_ = false;
         for (const Chunk& chunk : job->chunks) {
           if (!chunk.is_written) break;
+          if (chunk.page->written_bytes != chunk.offset) continue;  // A sync has failed meanwhile.
           chunk.page->written_bytes += chunk.bytes.size();
           disk_bytes_ += chunk.bytes.size();
           disk_room_ = chunk.room;
-          unsynced_.insert(chunk.name);
-          spare_memory(*chunk.page);
         }
         const bool had_failed = std::exchange(has_failed_, !job->failure.empty());
         if (has_failed_ && !had_failed)
           log::warn("the spool can't be written, so an outage or a restart may lose frames: {}",
                     job->failure);
         if (has_failed_) next_write_ = began + disk_retry_interval;
-        if (!has_failed_ && is_all) written_through_ = began;
+        if (!has_failed_ && is_all && began > sync_failed_at_) written_through_ = began;
       });
 }
 
@@ -356,50 +359,84 @@ void Spool::write() {
 // that was added up to a second later has been written, and goes after the next sync. On a disk that fails,
 // the room matters more.
 void Spool::sync_and_remove() {
-  std::vector<std::string> settled;
-  for (auto page = pages_.begin(); page != pages_.end();) {
+  struct Job {
+    std::vector<std::pair<Page*, std::size_t>> written;  // Each with its bytes so far.
+    std::vector<Pages::iterator> settled;
+    std::vector<std::string> to_sync, to_remove;
+    std::string sync_failure, removal_failure;
+  };
+  const auto job = std::make_shared<Job>();
+  for (auto page = pages_.begin(); page != pages_.end(); ++page) {
     const bool is_over = page->is_settled() && !is_in_use(*page);
     if (is_over && !is_writing_ && (has_failed_ || page->changed_at + 1s < written_through_)) {
-      settled.push_back(page->name);
-      disk_bytes_ -= page->written_bytes;
-      page = pages_.erase(page);
-    } else {
-      ++page;
+      job->settled.push_back(page);
+      job->to_remove.push_back(page->name);
+    } else if (page->synced_bytes < page->written_bytes && !page->is_settled()) {
+      job->written.emplace_back(&*page, page->written_bytes);
+      job->to_sync.push_back(page->name);
     }
   }
-  if (settled.empty() && unsynced_.empty()) return;
+  if (job->settled.empty() && job->written.empty()) return;
   is_syncing_ = true;
   next_sync_ = host_.steady_time() + sync_interval;
   syncing_.submit(
-      [&disk = host_.disk(), names = std::exchange(unsynced_, {}), settled = std::move(settled)] {
-        std::string failure = try_on_disk([&] { sync_files(disk, names); });
-        for (const std::string& name : settled) {
-          failure += try_on_disk([&] {
+      [&disk = host_.disk(), job] {
+        job->sync_failure = try_on_disk([&] { sync_files(disk, job->to_sync); });
+        if (!job->sync_failure.empty()) return;
+        for (const std::string& name : job->to_remove) {
+          job->removal_failure += try_on_disk([&] {
             if (disk.open(name)) disk.remove(name);
           });
         }
-        if (!failure.empty())
-          log::warn("the spool's disk fails, so a power cut may lose frames: {}", failure);
       },
-      [this](Instant) { is_syncing_ = false; });
+      [this, job](Instant) {
+        is_syncing_ = false;
+        const bool had_failed = std::exchange(has_failed_to_sync_, !job->sync_failure.empty());
+        if (has_failed_to_sync_) {
+          if (!had_failed)
+            log::warn("the spool's disk fails, so a power cut may lose frames: {}", job->sync_failure);
+          for (const auto& [page, bytes] : job->written) on_failed_sync(*page);
+          return;
+        }
+        if (!job->removal_failure.empty()) log::warn("a spool's file stays: {}", job->removal_failure);
+        for (const auto& [page, bytes] : job->written) {
+          page->synced_bytes = bytes;
+          spare_memory(*page);
+        }
+        for (const Pages::iterator page : job->settled) {
+          disk_bytes_ -= page->written_bytes;
+          forget_content(*page);
+          pages_.erase(page);
+        }
+      });
 }
 
-void Spool::finish() {
+// What it should have made durable is now unknown, whatever a later sync says, so that is written again.
+void Spool::on_failed_sync(Page& page) {
+  disk_bytes_ -= page.written_bytes - page.synced_bytes;
+  page.written_bytes = page.synced_bytes;
+  sync_failed_at_ = host_.steady_time();
+  written_through_ = {};
+}
+
+bool Spool::write_and_sync_all() {
   const auto write_the_rest = [&] {
-    for (Chunk& chunk : unwritten_chunks(disk_bytes_max)) {
-      chunk.write(host_.disk());
-      unsynced_.insert(chunk.name);
-    }
-    // A sync that was queued has not run.
+    std::vector<std::string> names;
     for (const Page& page : pages_) {
-      if (is_syncing_ && !page.is_settled()) unsynced_.insert(page.name);
+      if (!page.is_unsynced()) continue;
+      // From where it is known to be durable, as the outcome of a sync that was running is unknown.
+      const auto file = host_.disk().open(page.name);
+      (file ? file : host_.disk().create(page.name))
+          ->write_at(page.synced_bytes, ByteView(*page.content).subspan(page.synced_bytes));
+      names.push_back(page.name);
     }
-    sync_files(host_.disk(), unsynced_);
+    sync_files(host_.disk(), names);
   };
   // Not on the node's own thread, which a kill couldn't end while a disk hangs.
   const std::string failure =
       std::async(std::launch::async, [&] { return try_on_disk(write_the_rest); }).get();
-  if (!failure.empty()) log::warn("frames are lost, as the spool can't be written: {}", failure);
+  if (!failure.empty()) log::warn("the spool can't be written, so its frames are only in memory: {}", failure);
+  return failure.empty();
 }
 
 }  // namespace meridian::concentrator

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <list>
-#include <set>
 
 #include "concentrator/save/spool_record.hpp"
 #include "node/node.hpp"
@@ -50,8 +49,8 @@ class Spool {
   // Both every 50 ms or so.
   void offer(const Taker& taker);
   void tick();
-  // When the host's workers have stopped. It blocks.
-  void finish();
+  // Before the first tick, or when the host's workers have stopped. It blocks, and is false if the disk fails.
+  bool write_and_sync_all();
 
   [[nodiscard]] bool has_frames() const;
   // Whether a frame that waits has been kept from the disk for over a second.
@@ -63,7 +62,7 @@ class Spool {
     std::string name;
     int format = spool_format;
     std::optional<Bytes> content;  // Nothing while it is only on disk.
-    std::size_t written_bytes = 0;
+    std::size_t written_bytes = 0, synced_bytes = 0;
     SpoolConfigurations configurations;  // While it has content.
     std::vector<StationId> stations;     // Empty until it has been written or read through.
     bool is_counted = true;              // Not if an earlier process left it, and it hasn't been read.
@@ -80,6 +79,7 @@ class Spool {
     [[nodiscard]] bool is_unwritten() const {
       return content && written_bytes < content->size() && !is_settled();
     }
+    [[nodiscard]] bool is_unsynced() const { return content && synced_bytes < content->size() && !is_settled(); }
   };
   using Pages = std::list<Page>;
   struct Chunk;
@@ -100,12 +100,13 @@ class Spool {
   std::vector<Chunk> unwritten_chunks(std::size_t bytes_max);
   void write();
   void sync_and_remove();
+  void on_failed_sync(Page& page);
   void look_at_memory();
   [[nodiscard]] bool is_in_use(const Page& page) const;
 
   node::Host& host_;
   FreeMemory free_memory_;
-  std::size_t memory_room_;
+  std::size_t memory_room_ = 0;
   node::Worker &writing_, &syncing_, &reading_;  // Neither a write nor a read may wait for a sync.
   Pages pages_;                                  // In the order of their turns.
   Page* open_ = nullptr;
@@ -113,11 +114,11 @@ class Spool {
   // Each station's last few, from any page or from its device. The latest is last.
   std::map<StationId, std::vector<frames::ConfigurationPtr>> known_;
   bool lacks_configurations_ = false;  // Some page has, since the start.
-  std::set<std::string> unsynced_;
   std::size_t memory_bytes_ = 0, disk_bytes_ = 0, disk_room_ = SIZE_MAX;
   bool is_writing_ = false, is_syncing_ = false, is_loading_ = false;
-  bool has_failed_ = false;  // The last write.
+  bool has_failed_ = false, has_failed_to_sync_ = false;  // The last write, and the last sync.
   Duration next_write_{}, next_sync_{}, next_look_at_memory_{};
+  Duration sync_failed_at_ = Duration::min();
   Duration written_through_{};  // All that was added before then is in files.
 };
 

@@ -10,6 +10,7 @@ namespace meridian::archive {
 namespace {
 
 constexpr std::size_t decoders_max = 64 << 10;
+constexpr Duration both_lists_count_for = 1min;
 
 // Two paths may have been given a CFG-2 and a CFG-3, which describe one thing in different terms.
 bool says_the_same(const CheckedFrame& left, const CheckedFrame& right) {
@@ -53,6 +54,35 @@ void dismiss_fragments(std::span<CheckedFrame> checked) {
   }
 }
 
+// A frame that is held goes to the archive as a guess, and again once its configuration is known.
+void dismiss_guesses(std::span<CheckedFrame> checked) {
+  const auto is_known = [](const CheckedFrame& frame) {
+    return frame.is_reading() && frame.doubt != frames::Doubt::guess;
+  };
+  if (std::ranges::none_of(checked, is_known)) return;
+  for (CheckedFrame& frame : checked) {
+    if (frame.doubt == frames::Doubt::guess && (frame.is_reading() || frame.judgement == Judgement::undecodable))
+      frame.judgement = Judgement::repeat;
+  }
+}
+
+void dismiss_unlisted(std::span<CheckedFrame> checked) {
+  const auto is_listed = [](const CheckedFrame& frame) { return frame.is_reading() && !frame.is_by_unlisted_path; };
+  if (std::ranges::none_of(checked, is_listed)) return;
+  for (CheckedFrame& frame : checked) {
+    if (frame.is_reading() && frame.is_by_unlisted_path) frame.judgement = Judgement::unlisted;
+  }
+}
+
+// Of two copies that say the same, whether `later` should stand for both. Like the estimators it prefers a
+// CFG-3, so that the values don't depend on which came first.
+bool is_better_copy(const CheckedFrame& later, const CheckedFrame& first) {
+  const auto merit = [](const frames::StationConfiguration& configuration) {
+    return std::pair(configuration.doubt != frames::Doubt::guess, configuration.pmu().is_from_cfg3);
+  };
+  return merit(later.decoder->configuration()) > merit(first.decoder->configuration());
+}
+
 // A reader that missed an edit also hands frames on under its outdated configuration. Such a copy is no rival
 // to the same bytes under a confirmed one. Returns how many readings are left.
 int dismiss_misread_copies(std::span<CheckedFrame> checked) {
@@ -83,8 +113,8 @@ frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag) {
 }
 
 std::string_view to_string(Judgement judgement) {
-  constexpr std::array<std::string_view, 7> names{"unsigned",    "verified", "unverified", "bad signature",
-                                                  "undecodable", "repeat",   "fragment"};
+  constexpr std::array<std::string_view, 8> names{"unsigned",    "verified", "unverified", "bad signature",
+                                                  "undecodable", "repeat",   "fragment", "unlisted"};
   return names.at(static_cast<std::size_t>(judgement));
 }
 
@@ -99,13 +129,15 @@ std::string CheckedFrame::quality(bool tells_provisional) const {
             : estimation::to_string(*reason));
   if (timing.is_late()) add(timing.text());
   if (is_unconfirmed()) add("configuration unconfirmed");
+  if (is_by_unlisted_path) add("unlisted path");
   if (tells_provisional && is_provisional()) add("provisional");
   return text;
 }
 
 FrameChecker::FrameChecker(const site::SitePtr& site, Proofs proofs, frames::Units units,
                            std::shared_ptr<Confirmations> confirmations, Role checks_as)
-    : rate_(site->settings.rate),
+    : site_(site),
+      rate_(site->settings.rate),
       timing_(*site),
       first_release_until_(site::first_slot_under(*site, site::Release::v0_2)),
       proofs_(proofs),
@@ -155,6 +187,27 @@ frames::ConfigurationVerdict FrameChecker::confirm(const Block& block, const Che
   auto& known = prepared_.at({stream, frame.item.tag}).brackets;
   if (!known || known->first != window) known.emplace(window, confirmations_->around(window, configuration));
   return known->second.verdict_at(frame.time);
+}
+
+// Around a move both lists count, as the old readers go on until the new ones have the device.
+bool FrameChecker::is_by_unlisted_path(const Block& block, const Item& item, const grid::Station& station) {
+  if (station.address.empty() || station.concentrators.empty() || item.via == 0) return false;
+  std::vector<NodeId>& known = prepared_.at({block.key().stream, item.tag}).listed_paths;
+  if (std::ranges::count(known, item.via) > 0) return false;
+  const std::string name = site::name_of_node(*site_, item.via);
+  if (std::ranges::count(station.concentrators, name) > 0) {
+    known.push_back(item.via);
+    return false;
+  }
+  const Slot span = rate_.slots_in(both_lists_count_for), start = first_slot_of(block.key().window);
+  const std::array slots{start - span, start + window_slots + span};
+  for (std::size_t side = 0; side < slots.size(); ++side) {
+    auto& [slot, model] = nearby_models_.at(side);
+    if (std::exchange(slot, slots.at(side)) != slots.at(side) || !model) model = site_->model_at(slot);
+    const grid::StationIndex index = model->find_station(station.id);
+    if (index >= 0 && std::ranges::count(model->stations[index].concentrators, name) > 0) return false;
+  }
+  return true;
 }
 
 Duration FrameChecker::past_slot_of(const wire::FrameRecord& record, const frames::Decoder* decoder) const {
@@ -231,19 +284,24 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
     const frames::ConfigurationVerdict verdict = confirm(block, frame);
     frame.confirmation = verdict.confirmation;
     frame.is_near_an_edit = verdict.is_near_an_edit;
+    frame.is_by_unlisted_path = is_by_unlisted_path(block, frame.item, *station);
     if (const auto same = std::find_if(frames_.begin(), frames_.end() - 1, repeats); &*same != &frame) {
-      // As the estimators do, so that the values don't depend on which copy came first.
-      if (decoder->configuration().pmu().is_from_cfg3 && !same->decoder->configuration().pmu().is_from_cfg3) {
+      if (is_better_copy(frame, *same)) {
         std::swap(*same, frame);
         std::swap(same->copy, frame.copy);
       }
       frame.judgement = Judgement::repeat;
       same->confirmation = std::min(same->confirmation, frame.confirmation);
-      same->is_near_an_edit &= frame.is_near_an_edit;
+      if (frame.confirmation != frames::Confirmation::not_judged) same->is_near_an_edit &= frame.is_near_an_edit;
+      same->is_by_unlisted_path &= frame.is_by_unlisted_path;
       same->doubt = doubt_of_both(same->doubt, frame.doubt);
     } else {
       frame.copy = ++copies;
     }
+  }
+  if (frames_.size() > 1) {
+    dismiss_unlisted(frames_);
+    dismiss_guesses(frames_);
   }
   if (copies > 1 && !keeps_parts_) {
     dismiss_parts(frames_);

@@ -20,6 +20,7 @@ enum class Judgement : std::uint8_t {
   undecodable,
   repeat,    // Another frame of its time says all that it does.
   fragment,  // Stray values of an STTP device, beside the frame that has its phasors.
+  unlisted,  // It came by an unlisted path, and differs from the frame of a listed one.
 };
 std::string_view to_string(Judgement judgement);
 
@@ -38,6 +39,9 @@ struct CheckedFrame {
   frames::Doubt doubt{};  // Of its configuration, by all the copies that say the same.
   frames::Confirmation confirmation = frames::Confirmation::not_judged;  // Likewise.
   bool is_near_an_edit = false;  // As in frames::ConfigurationVerdict.
+  // Its plain device didn't list its concentrator at about that time. That may have been cut off as the
+  // station moved, or be an attacker's.
+  bool is_by_unlisted_path = false;
 
   [[nodiscard]] bool is_reading() const { return judgement < Judgement::bad_signature; }
   [[nodiscard]] bool has_unknown_configuration() const {
@@ -94,6 +98,7 @@ class FrameChecker {
     frames::Corrections corrections{};
     std::optional<frames::Decoder> decoder;  // Nothing if the configuration is missing or malformed.
     std::optional<std::pair<Window, frames::Brackets>> brackets;
+    std::vector<NodeId> listed_paths;  // Those of the model that frames have come by.
   };
 
   const frames::Decoder* find_decoder(const Block& block, const wire::FrameRecord& record,
@@ -101,10 +106,15 @@ class FrameChecker {
 
   frames::ConfigurationVerdict confirm(const Block& block, const CheckedFrame& frame);
 
+  bool is_by_unlisted_path(const Block& block, const Item& item, const grid::Station& station);
+
   [[nodiscard]] Duration past_slot_of(const wire::FrameRecord& record, const frames::Decoder* decoder) const;
 
   [[nodiscard]] Slot stamped_slot_of(const wire::FrameRecord& record, const frames::Decoder& decoder) const;
 
+  site::SitePtr site_;
+  // The last asked for, before a slot and after it.
+  std::array<std::pair<Slot, grid::ModelPtr>, 2> nearby_models_;
   SlotRate rate_;
   StoredTiming timing_;
   Slot first_release_until_;

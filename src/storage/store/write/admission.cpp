@@ -69,9 +69,11 @@ std::size_t configuration_bytes_charged(const archive::Block& block, const Count
   return bytes - std::min(bytes, block_configuration_bytes_free);
 }
 
-bool has_filled(const archive::Block& block, NodeId concentrator) {
+// A guess leaves half of the room to the copies that may follow it.
+bool has_filled(const archive::Block& block, NodeId concentrator, frames::Doubt doubt) {
+  const std::size_t room = doubt == frames::Doubt::guess ? block_bytes_max / 2 : block_bytes_max;
   const auto any = [](wire::ConfigTag) { return true; };
-  if (block.content_bytes() + configuration_bytes_charged(block, any) < block_bytes_max) return false;
+  if (block.content_bytes() + configuration_bytes_charged(block, any) < room) return false;
   std::size_t bytes = 0;
   std::set<wire::ConfigTag> tags;
   for (std::size_t index = 0; index < block.size(); ++index) {
@@ -81,7 +83,7 @@ bool has_filled(const archive::Block& block, NodeId concentrator) {
     tags.insert(item.tag);
   }
   const auto is_its_own = [&](wire::ConfigTag tag) { return tags.contains(tag); };
-  return bytes + configuration_bytes_charged(block, is_its_own) >= block_bytes_max;
+  return bytes + configuration_bytes_charged(block, is_its_own) >= room;
 }
 
 }  // namespace
@@ -129,9 +131,13 @@ void Admission::lay_routes() {
         allow(name, station, std::numeric_limits<Slot>::max());
     }
   }
-  // A store that was away takes all that it would have taken at the time.
+  // A store that was away takes all that it would have taken at the time. A plain device can't resend, and
+  // its reader may have been cut off for any time before it heard of a move.
   const Slot grace = site_->settings.rate.slots_in(site::models_kept_for);
-  for (const auto& [key, former] : former_routes_) allow(key.first, former.station, former.until + grace);
+  for (const auto& [key, former] : former_routes_) {
+    allow(key.first, former.station,
+          former.station.address.empty() ? former.until + grace : std::numeric_limits<Slot>::max());
+  }
   // Configurations that come for these meanwhile are dropped, so the last one kept would go stale.
   for (const auto& [key, route] : routes_) {
     if (!route->allowed) route->configuration = {};
@@ -206,7 +212,7 @@ Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameR
       versions >= versions_max &&
       versions_under(frames::doubt_in(*configuration.bytes), *block, route.concentrator, record.slot) >=
           versions_max * frames::frames_a_slot(*configuration.bytes, site_->settings.rate);
-  const bool capped = slot_is_full || (block != nullptr && has_filled(*block, route.concentrator));
+  const bool capped = slot_is_full || (block != nullptr && has_filled(*block, route.concentrator, frames::doubt_in(*configuration.bytes)));
   if (!capped) {
     const std::size_t bytes = record.frame.size() + record.proof.size();
     // A live block's first configuration is free as well: there is only one such block in a window.

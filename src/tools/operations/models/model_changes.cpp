@@ -289,6 +289,14 @@ Slot edit_models(changes::ChangeClient& change_client, const ModelEdit& edit, ch
     }
     packed.push_back(site::pack_model(*models.back()));
   }
+  if (!edit.force && replaces_all_readers(*site, *models.front())) {
+    // Concentrators dial only for a staged model.
+    if (!is_staged(*site, *models.front())) {
+      const site::StageModel staging{name_of_model(*site, "readers-" + edit.purpose, 0), models.front()->hash, packed.front()};
+      change_client.commit({{staging}, draft.note});
+    }
+    prepare_readers(change_client, *models.front(), present);
+  }
   // Only now, as the edits may have taken a while.
   const Slot from_slot = std::max(present, site->settings.rate.at_or_after(wall_clock() + edit.notice));
   for (std::size_t i = 0; i < models.size(); ++i) {
@@ -307,12 +315,12 @@ Slot edit_models(changes::ChangeClient& change_client, const ModelEdit& edit, ch
 }
 
 Slot activate_model(changes::ChangeClient& change_client, const Digest& hash, std::optional<Instant> at,
-                    const std::string& note) {
+                    const std::string& note, bool force) {
   const site::SitePtr site = change_client.site();
   ModelPlan plan(*site);
   const grid::ModelPtr model = site->history->models->staged_model(hash);
   plan.require_no_edit_undone(*model, slot_for(*site, at), soon(*site));
-  if (const Slot asked_for = slot_for(*site, at); must_prepare_readers(*site, *model, asked_for))
+  if (const Slot asked_for = slot_for(*site, at); !force && must_prepare_readers(*site, *model, asked_for))
     await_readers(change_client, *model, asked_for, at);
   const Slot from_slot = slot_for(*site, at);  // Anew, as that may have taken a while.
   plan.activate({from_slot, hash});
@@ -321,7 +329,7 @@ Slot activate_model(changes::ChangeClient& change_client, const Digest& hash, st
 }
 
 Slot roll_back(changes::ChangeClient& change_client, const std::optional<Digest>& model,
-               std::optional<Instant> at, const std::string& note, const Progress& tell) {
+               std::optional<Instant> at, const std::string& note, const Progress& tell, bool force) {
   const site::SitePtr site = change_client.site();
   const Slot asked_for = slot_for(*site, at);
   ModelPlan plan(*site);
@@ -335,7 +343,7 @@ Slot roll_back(changes::ChangeClient& change_client, const std::optional<Digest>
   const Slot begins = undo_from(trial, asked_for).front().from_slot;
   const std::optional<Digest> staged = trial.staged_for(begins);
   const grid::ModelPtr next = model_of(*site, std::move(trial.steps_from(begins).front()));
-  if (must_prepare_readers(*site, *next, begins)) {
+  if (!force && must_prepare_readers(*site, *next, begins)) {
     // Concentrators dial only for a staged model, so it can't wait for the rollback's own change.
     if (!is_staged(*site, *next)) {
       site::require_no_order_dropped(*site, *next, begins);

@@ -31,6 +31,7 @@ struct ModelEdit {
   std::function<void(grid::Model&)> apply;
   const site::Site* roster = nullptr;  // That the results must fit, if not the client's.
   Duration notice = staging_notice;
+  bool force = false;  // It then waits for no STTP publisher to answer its new readers.
 };
 
 // Edits the active model and each that waits for its time, all in one change, so that nothing scheduled comes
@@ -39,14 +40,14 @@ struct ModelEdit {
 Slot edit_models(changes::ChangeClient& change_client, const ModelEdit& edit, changes::Draft draft);
 
 // Without a time, in a few seconds. Models that wait for a later time still follow. Stations that come back
-// with it, or lack the kind of key that it asks for, get new credentials.
+// with it, or lack the kind of key that it asks for, get new credentials. `force` is as in an edit.
 Slot activate_model(changes::ChangeClient& change_client, const Digest& hash, std::optional<Instant> at,
-                    const std::string& note);
+                    const std::string& note, bool force);
 
 // Undoes the activation or edit that brought `model`, or else the latest by that time, also in the models
 // that wait. It tells what it has undone.
 Slot roll_back(changes::ChangeClient& change_client, const std::optional<Digest>& model,
-               std::optional<Instant> at, const std::string& note, const Progress& tell);
+               std::optional<Instant> at, const std::string& note, const Progress& tell, bool force);
 
 // A line for each change of model after that slot.
 std::vector<std::string> describe_waiting_models(const site::Site& site, Slot after);

@@ -58,7 +58,7 @@ site::NodeSpec place_new_node(const site::Site& site, Role role, const Place& pl
   return node;
 }
 
-void take_off_paths(changes::ChangeClient& change_client, const site::NodeSpec& node, const std::string& note,
+void take_off_paths(changes::ChangeClient& change_client, const site::NodeSpec& node, bool force, const std::string& note,
                     const Progress& progress) {
   site::Site without = *change_client.site();
   std::erase_if(without.nodes, [&](const site::NodeSpec& other) { return other.id == node.id; });
@@ -67,7 +67,7 @@ void take_off_paths(changes::ChangeClient& change_client, const site::NodeSpec& 
     for (grid::Station& station : model.stations) std::erase(station.concentrators, node.name);
     assign_paths(model, without, true);
   };
-  const Slot from_slot = edit_models(change_client, {"without-" + node.name, apply, &without},
+  const Slot from_slot = edit_models(change_client, {"without-" + node.name, apply, &without, staging_notice, force},
                                      {{site::SetDraining{node.name, true}}, note});
   progress(fmt::format("draining {}", node.name));
   std::this_thread::sleep_until(without.settings.rate.time_of(from_slot) + 1s);
@@ -249,7 +249,7 @@ std::vector<site::NodeSpec> add_cell(changes::ChangeClient& change_client,
   return nodes;
 }
 
-void remove_node(changes::ChangeClient& change_client, const std::string& name, const std::string& note,
+void remove_node(changes::ChangeClient& change_client, const std::string& name, bool force, const std::string& note,
                  const Progress& progress) {
   const site::SitePtr before = change_client.site();
   const site::NodeSpec node = node_named(*before, name);
@@ -262,7 +262,7 @@ void remove_node(changes::ChangeClient& change_client, const std::string& name, 
           name, PlainFramesWatch::return_time_max.count()));
     });
     watch.await_answer();
-    take_off_paths(change_client, node, note, progress);
+    take_off_paths(change_client, node, force, note, progress);
     watch.wait_while({"holding", "releasing", "spooling"});
   }
   if (node.role == Role::store) relieve_store(change_client, node, note, progress);

@@ -23,7 +23,8 @@ std::vector<site::NodeSpec> add_cell(changes::ChangeClient& change_client,
 site::NodeSpec add_node(changes::ChangeClient& change_client, Role role, const Place& place,
                         const std::string& note);
 
-void remove_node(changes::ChangeClient& change_client, const std::string& name, const std::string& note,
+// Without `force`, a concentrator's STTP publishers must first answer their next readers.
+void remove_node(changes::ChangeClient& change_client, const std::string& name, bool force, const std::string& note,
                  const Progress& progress);
 
 // Every node of place.machine keeps its name and id, and gets a new credential; the old ones are revoked.

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/disk.hpp"
-#include "concentrator/save/spool_record.hpp"
+#include "concentrator/plain/left_frames.hpp"
 #include "frames/sighting.hpp"
 #include "node/session.hpp"
 #include "wire/salvaged_frames.hpp"
@@ -133,6 +133,47 @@ void visit_spool_files(const std::filesystem::path& folder,
   }
 }
 
+// As it was when it last had that name. Null if no node ever had.
+const site::NodeSpec* last_node_named(const site::Site& site, const std::string& name) {
+  const site::NodeSpec* node = site.history->origin->find_node(name);
+  for (const site::ChangePtr& change : site.history->changes) {
+    for (const site::Action& action : change->actions) {
+      const auto* put = std::get_if<site::PutNode>(&action);
+      if (put != nullptr && put->node.name == name) node = &put->node;
+    }
+  }
+  return node;
+}
+
+// Gathers records by their carriers.
+class Loads {
+ public:
+  Loads(Carriers& carriers, Salvaged& salvaged) : carriers_(carriers), salvaged_(salvaged) {}
+
+  void add(const concentrator::SpoolRecord& record) {
+    constexpr std::size_t load_bytes_max = 1 << 20;
+    const site::NodeSpec* carrier = carriers_.find_for(record.configuration->station);
+    if (carrier == nullptr) {
+      salvaged_.left.insert(fmt::format("the frames of station {}, as none of its concentrators answers",
+                                        record.configuration->station));
+      return;
+    }
+    auto& [records, configurations] = loads_[carrier];
+    concentrator::write_spool_record(records, record, configurations);
+    salvaged_.frames += frames::is_sighting(record.frame) ? 0 : 1;
+    if (records.size() >= load_bytes_max) hand_over();
+  }
+
+  void hand_over() {
+    for (auto& [carrier, load] : std::exchange(loads_, {})) carriers_.hand_to(*carrier, std::move(load.first));
+  }
+
+ private:
+  Carriers& carriers_;
+  Salvaged& salvaged_;
+  std::map<const site::NodeSpec*, std::pair<Bytes, concentrator::SpoolConfigurations>> loads_;
+};
+
 }  // namespace
 
 Salvaged salvage_frames(const changes::ChangeClient& change_client, const std::string& name,
@@ -140,45 +181,45 @@ Salvaged salvage_frames(const changes::ChangeClient& change_client, const std::s
   const site::Site& site = *change_client.site();
   if (change_client.identity().role != Role::administrator)
     throw Error("only an administrator can vouch for those frames");
-  if (site.find_node(name) == nullptr &&
-      std::ranges::count(site.history->removed_nodes | std::views::values, name) == 0)
-    throw Error("the site has never had a node named {}", name);
+  const site::NodeSpec* node = last_node_named(site, name);
+  if (node == nullptr) throw Error("the site has never had a node named {}", name);
   if (was_left_banned(site, name)) throw Error("{} is banned, so its frames may be forged", name);
   if (!std::filesystem::is_directory(folder)) throw Error("{} is not a folder", folder.string());
 
   // A damaged file may lack one that another has.
   concentrator::SpoolConfigurations configurations;
-  bool has_files = false;
+  // No boot's clock is known here, so only their stamps say when held frames were read.
+  const concentrator::Leavings leavings = concentrator::read_leavings(*open_disk(folder), {});
+  bool has_files = !leavings.files.empty() || !leavings.damage.empty();
   visit_spool_files(folder, [&](const std::string&, const concentrator::SpoolFile& file) {
     has_files = true;
     for (const auto& [key, configuration] : file.configurations) {
       if (!configurations[key].parsed) configurations[key] = configuration;
     }
   });
-  if (!has_files) throw Error("no frames wait in {}: it has no file named waiting-*", folder.string());
+  if (!has_files) throw Error("no frames wait in {}: it has no file named waiting-*, and no held frames", folder.string());
 
-  Salvaged salvaged;
+  Salvaged salvaged{.left = {leavings.damage.begin(), leavings.damage.end()}};
   Carriers carriers(change_client);
+  Loads loads(carriers, salvaged);
   visit_spool_files(folder, [&](const std::string& file_name, const concentrator::SpoolFile& file) {
     if (file.bytes_lost > 0)
       salvaged.left.insert(fmt::format("{} damaged bytes of {}", file.bytes_lost, file_name));
     configurations.insert(file.configurations.begin(), file.configurations.end());  // Its node may still run.
     const int format = concentrator::spool_format_of(file_name).value();
-    std::map<const site::NodeSpec*, std::pair<Bytes, concentrator::SpoolConfigurations>> loads;
     for (ByteView rest = file.content; !rest.empty();) {
       const concentrator::SpoolRecord record = concentrator::take_spool_record(rest, format, configurations);
-      if (!concentrator::is_readable(record)) {
-        salvaged.left.insert(fmt::format("frames of {} whose configuration is damaged", file_name));
-      } else if (const site::NodeSpec* carrier = carriers.find_for(record.configuration->station)) {
-        concentrator::write_spool_record(loads[carrier].first, record, loads[carrier].second);
-        salvaged.frames += frames::is_sighting(record.frame) ? 0 : 1;
+      if (concentrator::is_readable(record)) {
+        loads.add(record);
       } else {
-        salvaged.left.insert(fmt::format("the frames of station {}, as none of its concentrators answers",
-                                         record.configuration->station));
+        salvaged.left.insert(fmt::format("frames of {} whose configuration is damaged", file_name));
       }
     }
-    for (auto& [carrier, load] : loads) carriers.hand_to(*carrier, std::move(load.first));
   });
+  for (const std::string& stream : concentrator::file_leavings(
+           leavings, {site, *node, true, {.time = wall_clock()}}, std::bind_front(&Loads::add, &loads)))
+    salvaged.left.insert(fmt::format("the held frames of {}, as no model says whose they are", stream));
+  loads.hand_over();
   carriers.wait_for_answers();
   const auto [too_old, over_a_limit] = carriers.refusals();
   salvaged.frames -= std::min(salvaged.frames, too_old + over_a_limit);

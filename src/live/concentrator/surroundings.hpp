@@ -1,0 +1,15 @@
+#pragma once
+
+#include "devices/network.hpp"
+#include "station/spool.hpp"
+
+namespace meridian::concentrator {
+
+// What reading plain devices takes of a machine, beyond what any node has.
+struct Surroundings {
+  std::unique_ptr<devices::Network> network;
+  std::function<station::ClockReading()> read_boot_clock;
+  std::function<std::uint64_t()> free_memory_bytes;
+};
+
+}  // namespace meridian::concentrator

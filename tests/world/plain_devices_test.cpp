@@ -1,0 +1,311 @@
+// The concentrators' real readers of plain devices, under random faults.
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.hpp"
+#include "c37118/data.hpp"
+#include "concentrator/save/spool_record.hpp"
+#include "grid/model_codec.hpp"
+#include "site/history/history.hpp"
+#include "wire/salvaged_frames.hpp"
+#include "world/cluster/cluster.hpp"
+#include "world/cluster/plain_device.hpp"
+
+namespace meridian::world {
+namespace {
+
+// Stations 3 and 4 share a PDC's stream with a PMU that the site doesn't have, 5 pushes, and 6 is alone.
+const std::map<std::string, std::vector<StationId>> pmus_of{
+    {"pdc", {3, 40, 4}}, {"pusher", {5}}, {"lone", {6}}};
+constexpr int concentrator_count = 5;
+
+// Three of them, in turn.
+std::vector<std::string> concentrators_from(std::size_t first) {
+  std::vector<std::string> names;
+  for (std::size_t index = first; index < first + 3; ++index)
+    names.push_back(fmt::format("concentrator-{}", index % concentrator_count + 1));
+  return names;
+}
+
+class PlainSite {
+ public:
+  PlainSite(std::uint64_t seed, int paths) : cluster(seed, layout_for(paths)) {
+    log::configure("test", log::Level::silent);
+    for (const auto& [name, ids] : pmus_of) {
+      c37118::Configuration stream{.stream_id = ids.front(), .time_base = 1'000'000, .data_rate = 10};
+      for (const StationId id : ids) stream.pmus.push_back({.id = id, .phasors = {{"V"}}});
+      devices.try_emplace(name, world, cluster.site->settings.rate, stream);
+    }
+    devices.at("pusher").pushes = true;
+    describe_now_and_then();
+  }
+  PlainSite(const PlainSite&) = delete;
+  PlainSite& operator=(const PlainSite&) = delete;
+
+  SimulatedHost& any_concentrator() { return *random.pick(cluster.with(Role::concentrator)); }
+  SimulatedDevice& any_device() { return std::next(devices.begin(), random.below(devices.size()))->second; }
+
+  void cut(const std::vector<SimulatedHost*>& hosts, const std::vector<SimulatedHost*>& others) {
+    for (const SimulatedHost* host : hosts) {
+      for (const SimulatedHost* other : others) {
+        world.cut(*host, *other);
+        world.cut(*other, *host);
+      }
+    }
+  }
+
+  // It changes the frames' size, or a scale, or the PMUs' order. The device may be slow to say how.
+  void edit(SimulatedDevice& device) {
+    std::vector<c37118::Pmu>& pmus = device.configuration.pmus;
+    c37118::Pmu& pmu = pmus[random.below(pmus.size())];
+    ++pmu.change_count;
+    switch (random.below(3)) {
+      case 0:
+        pmu.phasors.resize(pmu.phasors.size() % 3 + 1, {"I", true});
+        break;
+      case 1:
+        pmu.phasors[0].name += "x";
+        pmu.phasors[0].name.resize(pmu.phasors[0].name.size() % 8 + 1, 'V');
+        break;
+      default:
+        std::ranges::rotate(pmus, std::prev(pmus.end()));
+    }
+    device.announces_until = world.now() + 300ms;
+    device.describes = random.chance(0.3);
+    world.after(random.between(1s, 50s), [&device] { device.describes = true; });
+  }
+
+  // Gives the device's stations other concentrators.
+  void move(const std::string& device) {
+    const site::SitePtr site = cluster.changed_site();
+    const Slot from_slot = site->slot_at(world.now() + 3s);
+    grid::Model model = *site->model_at(from_slot);
+    const std::vector<std::string> names = concentrators_from(random.below(concentrator_count));
+    for (grid::Station& station : model.stations) {
+      if (std::ranges::count(pmus_of.at(device), station.id) > 0) station.concentrators = names;
+    }
+    const grid::ModelPtr sealed = grid::seal(std::move(model));
+    const Bytes packed = site::pack_model(*sealed);
+    std::vector<site::Action> actions{site::ActivateModel{from_slot, sealed->hash}};
+    if (!site->history->models->staged_model(sealed->hash))
+      actions.insert(actions.begin(), site::StageModel{to_hex(sealed->hash).substr(0, 8), sealed->hash, packed});
+    cluster.commit_all(*cluster.with(Role::store).front(), actions);
+  }
+
+  // Frames that it has had for under a second are excused, unless it stops in good order.
+  void end_process(SimulatedHost& host) {
+    if (!host.running()) return;
+    const std::size_t how = random.below(3);
+    if (how == 0) return host.shut_down();
+    deaths_.emplace(&host, world.now());
+    boots_[&host] += how == 1 ? 1 : 0;
+    how == 1 ? host.cut_power() : host.kill();
+  }
+
+  // As `roster salvage` does, with a concentrator that will never run again.
+  void salvage(SimulatedHost& gone) {
+    const site::SitePtr site = cluster.changed_site();
+    for (const auto& [name, bytes] : gone.disk().image()) {
+      const std::optional<int> format = concentrator::spool_format_of(name);
+      if (!format) continue;
+      const concentrator::SpoolFile file = concentrator::read_spool_file(bytes, *format);
+      for (ByteView rest = file.content; !rest.empty();) {
+        const auto record = concentrator::take_spool_record(rest, *format, file.configurations);
+        const auto& names =
+            site->models.station_from(record.configuration->station, cluster.present())->concentrators;
+        const auto is_carrier = [&](const SimulatedHost* host) {
+          return host != &gone && std::ranges::count(names, cluster.name_of(*host)) > 0;
+        };
+        wire::SalvagedFrames salvaged{concentrator::spool_format};
+        concentrator::SpoolConfigurations written;
+        concentrator::write_spool_record(salvaged.records, record, written);
+        Cluster::tell_node(**std::ranges::find_if(cluster.with(Role::concentrator), is_carrier),
+                           encode(salvaged));
+      }
+    }
+  }
+
+  // Of those that a concentrator has had for a second, up to that slot. Each PMU's block must be in the
+  // archive under one of the stream's stations, on its own or within the whole frame.
+  int count_lost_frames(Slot until) {
+    const SlotRate rate = cluster.site->settings.rate;
+    std::map<std::pair<StationId, Slot>, std::string> archived;  // By second.
+    cluster.reader().read_frames(
+        {rate.nearest(World::beginning), until + rate.per_second}, {},
+        [&](std::span<const archive::Block> blocks) {
+          for (const archive::Block& block : blocks) {
+            for (std::size_t index = 0; index < block.size(); ++index) {
+              const wire::FrameRecord record = block.frame(index);
+              archived[{record.station, record.slot / rate.per_second}] += as_text(record.frame);
+            }
+          }
+        });
+    int lost = 0;
+    for (const auto& [name, device] : devices) {
+      for (const SimulatedDevice::Frame& frame : device.frames) {
+        const auto is_kept = [&, &stations = pmus_of.at(name)](const auto& block) {
+          return block.first == 40 || std::ranges::any_of(stations, [&](StationId station) {
+                   return archived[{station, frame.slot / rate.per_second}].find(as_text(block.second)) !=
+                          std::string::npos;
+                 });
+        };
+        if (frame.slot >= until || !is_owed(frame)) continue;
+        ++frames_owed;
+        lost += std::ranges::all_of(frame.blocks, is_kept) ? 0 : 1;
+      }
+    }
+    return lost;
+  }
+
+  SimulatedDevices devices;  // First, as it outlasts its clients.
+  int frames_owed = 0;
+
+ private:
+  std::map<const SimulatedHost*, std::uint32_t> boots_;
+  std::multimap<const SimulatedHost*, Instant> deaths_;
+
+ public:
+  Cluster cluster;
+  World& world = cluster.world;
+  Random& random = world.random();
+
+ private:
+  Layout layout_for(int paths) {
+    const auto give_addresses = [paths](grid::Model& model) {
+      for (std::size_t first = 0; const auto& [name, ids] : pmus_of) {
+        for (grid::Station& station : model.stations) {
+          if (std::ranges::count(ids, station.id) == 0) continue;
+          station.address = fmt::format("{}://{}?id={}", name == "pusher" ? "push" : "tcp", name, ids.front());
+          station.concentrators = concentrators_from(first);
+          station.paths = paths;
+        }
+        ++first;
+      }
+    };
+    return {.stations = 6,
+            .concentrators = concentrator_count,
+            .edit_model = give_addresses,
+            .surround = [this](SimulatedHost& host) {
+              return surroundings_of(world, host, devices, boots_[&host]);
+            }};
+  }
+
+  void describe_now_and_then() {
+    devices.at("pusher").describe();
+    world.after(5s, [this] { describe_now_and_then(); });
+  }
+
+  [[nodiscard]] bool is_owed(const SimulatedDevice::Frame& frame) const {
+    return std::ranges::any_of(frame.readings, [&](const auto& reading) {
+      const auto [first, end] = deaths_.equal_range(reading.first);
+      return std::none_of(first, end, [&](const auto& death) {
+        return death.second >= reading.second && death.second < reading.second + 1s;
+      });
+    });
+  }
+};
+
+// MERIDIAN_SEEDS asks for more.
+std::uint64_t seeds_to_try(std::uint64_t usual) {
+  const char* asked = std::getenv("MERIDIAN_SEEDS");
+  return asked != nullptr ? std::stoull(asked) : usual;
+}
+
+void inflict_any_fault(PlainSite& site) {
+  World& world = site.world;
+  SimulatedHost& host = site.any_concentrator();
+  const Duration span = site.random.between(100ms, 45s);
+  switch (site.random.below(8)) {
+    case 0:
+    case 1:
+      return site.edit(site.any_device());
+    case 2:
+      return site.move(std::next(pmus_of.begin(), site.random.below(pmus_of.size()))->first);
+    case 3:
+    case 4:
+      site.end_process(host);
+      return world.after(span, [&host] { host.start(); });
+    case 5:
+      return site.cut({&host}, site.random.chance(0.5) ? site.cluster.nodes() : site.cluster.with(Role::store));
+    case 6:
+      return site.any_device().hang_up();
+    default:
+      if (site.random.chance(0.5)) world.mend_all();
+  }
+}
+
+TEST(PlainDevices, EveryFrameThatAConcentratorHasHadForASecondIsArchived) {
+  for (std::uint64_t seed = 1; seed <= seeds_to_try(6); ++seed) {
+    PlainSite site(seed, 1 + seed % 2);
+    for (auto& [name, device] : site.devices) {
+      device.clients_max = seed % 4 == 0 ? 1 : 8;
+      device.streams_unasked = site.random.chance(0.5);
+    }
+    site.devices.at("pusher").describes = seed % 3 != 0;
+    ASSERT_TRUE(site.cluster.await_ready(20s));
+    for (int fault = 0; fault < 30; ++fault) {
+      inflict_any_fault(site);
+      site.world.run_for(site.random.between(0s, 5s));
+    }
+    const Slot until = site.cluster.present();
+    SimulatedHost& removed = site.any_concentrator();
+    site.end_process(removed);
+    const SimulatedDisk::Image its_disk = removed.disk().image();
+    site.cut({&removed}, site.cluster.nodes());
+    site.world.run_for(50s);  // Until every other process has been started again.
+    removed.kill();
+    removed.disk().restore(its_disk);
+    site.world.mend_all();
+    site.salvage(removed);
+    site.world.run_until([] { return false; }, 10s);
+    const auto is_spooling = [](const SimulatedHost* host) {
+      return host->running() && host->node().status(host->now()).value("spooling", false);
+    };
+    for (int wait = 0; wait < 40 && std::ranges::any_of(site.cluster.with(Role::concentrator), is_spooling); ++wait)
+      site.world.run_for(2s);
+    EXPECT_EQ(site.count_lost_frames(until), 0) << "seed " << seed << ", of " << site.frames_owed;
+    EXPECT_GT(site.frames_owed, 500) << "seed " << seed;
+  }
+}
+
+// None of these faults is an order or a refusal, and in none can a store say that a stand-in waits.
+TEST(PlainDevices, NoneIsUnreadWhileItsReaderRuns) {
+  for (std::uint64_t seed = 1; seed <= seeds_to_try(6); ++seed) {
+    PlainSite site(seed, 1);
+    Cluster& cluster = site.cluster;
+    SimulatedDevice& device = site.devices.at("lone");
+    device.clients_max = seed % 3 == 0 ? 8 : 1;
+    ASSERT_TRUE(cluster.await_ready(20s));
+    if (seed % 2 == 0) cluster.with(Role::concentrator).front()->kill();  // Its reader is then a stand-in.
+    site.world.run_for(5s);
+    const Slot from = cluster.present();
+    std::set<Slot> excused;  // It takes a moment to dial again.
+    for (int fault = 0; fault < 8; ++fault) {
+      const std::size_t kind = site.random.below(4);
+      if (kind == 0) site.cut(cluster.with(Role::concentrator), cluster.nodes());
+      if (kind == 1) site.cut(cluster.with(Role::concentrator), cluster.with(Role::estimator));
+      if (kind == 2) site.cut({&site.any_concentrator()}, cluster.nodes());
+      site.world.run_for(site.random.between(0s, 6s));
+      for (std::size_t hang_ups = site.random.below(2) * site.random.below(8); hang_ups > 0; --hang_ups) {
+        device.hang_up();
+        excused.insert({cluster.present(), cluster.present() + 1, cluster.present() + 2});
+        site.world.run_for(site.random.between(300ms, 900ms));
+      }
+      site.world.run_for(site.random.between(0s, 6s));
+      site.world.mend_all();
+      site.world.run_for(5s);
+    }
+    EXPECT_EQ(std::ranges::count_if(device.frames,
+                                    [&](const SimulatedDevice::Frame& frame) {
+                                      return frame.slot > from && frame.readers == 0 &&
+                                             !excused.contains(frame.slot);
+                                    }),
+              0)
+        << "seed " << seed << ", of " << cluster.present() - from;
+  }
+}
+
+}  // namespace
+}  // namespace meridian::world
