@@ -1,5 +1,7 @@
 # Held frames are appended to one log
 
+This log has since been replaced by [saving held frames at once](saved-first.md).
+
 ## The problem
 
 A reader holds a device's frames while it awaits the configuration. Those frames are nowhere else, and the stated limit for a plain device's frame to reach a disk is a second.

@@ -49,7 +49,8 @@ TEST_F(TenureTest, ItKeepsADeviceThatNobodyIsKnownToWaitFor) {
 TEST_F(TenureTest, OneThatHearsNoEstimatorYieldsOnlyToALongRunOfEvictions) {
   Tenure::View view{.is_read = true, .is_first = true, .hears_estimators = false};
   for (view.evictions = 1; view.evictions <= 20; ++view.evictions)
-    ASSERT_EQ(tenure.review(now += 200ms, view), view.evictions < 20 ? Tenure::Step::none : Tenure::Step::yield);
+    ASSERT_EQ(tenure.review(now += 200ms, view),
+              view.evictions < 20 ? Tenure::Step::none : Tenure::Step::yield);
   EXPECT_EQ(absence({.hears_estimators = false}), 4s);
   view.evictions = 2;
   ASSERT_EQ(tenure.review(now, view), Tenure::Step::yield);

@@ -34,9 +34,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   devices::Session session(
       1, c37118::FrameType::cfg2,
       {size % 2 == 0 ? std::function<void(ByteView)>(ignore) : nullptr,
-       [&](const c37118::Configuration& stream) {
-         split.emplace(stream, wanted, ignore);
-       },
+       [&](const c37118::Configuration& stream) { split.emplace(stream, wanted, ignore); },
        [&](const c37118::Header& header, ByteView frame, const devices::Arrival& arrival) {
          split.value().split(header, frame, arrival, decode);
        },
@@ -46,10 +44,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
            MERIDIAN_CHECK(frames::decode_sighting(frame).has_value());
          });
        },
- false,
- [&](const c37118::Header& header, ByteView frame, const devices::Arrival& arrival) {
- split.value().split(header, frame, arrival, decode);
- }});
+       false,
+       [&](const c37118::Header& header, ByteView frame, const devices::Arrival& arrival) {
+         split.value().split(header, frame, arrival, decode);
+       }});
   Duration now{};
   for (ByteView rest(data, size); rest.size() >= 2; session.on_tick(now += 300ms)) {
     const std::uint8_t how = rest[0];

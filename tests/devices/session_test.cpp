@@ -606,7 +606,8 @@ TEST_F(SessionTest, FramesOfAnUnknownTimeBaseAreSpreadOverTheirSecond) {
       session->archive_held_if_due(now);
     }
     std::map<Slot, int> counts;
-    for (const Instant stamp : std::exchange(archived_stamps, {})) EXPECT_LE(++counts[SlotRate{}.nearest(stamp)], 8);
+    for (const Instant stamp : std::exchange(archived_stamps, {}))
+      EXPECT_LE(++counts[SlotRate{}.nearest(stamp)], 8);
   }
 }
 
@@ -618,7 +619,8 @@ TEST(WholeFrames, ALargeFrameIsSharedOutAmongItsStations) {
   while (stations.size() < 20) stations.push_back({static_cast<StationId>(stations.size() + 1)});
   Bytes joined;
   WholeFrames(stations).wrap(frame, noon, [&](const frames::ConfigurationPtr& configuration, ByteView piece) {
-    EXPECT_EQ(frames::place_frame_or_sighting(*configuration, piece, {}).value().slot, SlotRate{}.nearest(noon));
+    EXPECT_EQ(frames::place_frame_or_sighting(*configuration, piece, {}).value().slot,
+              SlotRate{}.nearest(noon));
     const ByteView body = c37118::body_of(piece);
     EXPECT_EQ(body[0] << 8 | body[1], joined.size());
     Writer(joined).raw(body.subspan(2));

@@ -1,8 +1,11 @@
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "c37118/data.hpp"
 #include "devices/address.hpp"
 #include "devices/sttp/station_frames.hpp"
+#include "frames/confirmation.hpp"
 #include "frames/partial.hpp"
 #include "sttp/samples.hpp"
 
@@ -316,6 +319,55 @@ TEST_F(SttpFrames, ANewNominalFrequencySplitsNoFrameAndMakesNoRivalCopy) {
   EXPECT_EQ(block(1).frequency_hz, 59.5);
   EXPECT_EQ(configuration->pmu().nominal_hz, 50);
   EXPECT_TRUE(frames::are_gathered_alike(*before, *configuration));
+}
+
+// A reader may die at any time, and a notice may be late. Each round is a second.
+TEST(SttpSightings, NoFrameThatAnEditHasMadeWrongIsEverConfirmed) {
+  for (unsigned seed = 1; seed <= 200; ++seed) {
+    std::mt19937 random(seed);
+    const auto below = [&](unsigned limit) { return static_cast<int>(random() % limit); };
+    const std::vector<WantedStation> wanted{{7, {}, "pmu1"}};
+    const auto metadata_with = [&](bool is_edited) {
+      auto device = std::make_shared<sttp::Device>(device_of(*testing::sample_metadata(2), wanted[0]));
+      device->phasors.at(0).label = is_edited ? "NEW" : "OLD";
+      return sttp::Metadata{device};
+    };
+    const int edit_at = 20 + below(20), notice_at = edit_at + below(5);
+    const int metadata_at = notice_at + 1 + below(20), restart_at = 10 + below(50);
+    std::vector<StationFrames::Frame> made;
+    std::vector<frames::Seen> seen;
+    std::optional<StationFrames> reader;
+    sttp::SignalIndexPtr index;
+    bool is_outdated = false;
+    for (int second = 0; second < 80; ++second) {
+      if (second == 0 || second == restart_at) {
+        reader.emplace(
+            60, [&](StationFrames::Frame frame) { made.push_back(std::move(frame)); },
+            [&](const StationFrames::Frame& one) {
+              seen.push_back({frames::decode_sighting(one.bytes).value(), one.configuration});
+            });
+      }
+      is_outdated |= second == notice_at;
+      if (second == 0 || second == restart_at || second == metadata_at) {
+        index =
+            std::make_shared<std::vector<sttp::Guid>>(reader->bind(metadata_with(second >= edit_at), wanted));
+        is_outdated = false;
+      }
+      reader->note_metadata(is_outdated);
+      reader->add_packet(second * 1s, index, values_at(60 * second));
+    }
+    ASSERT_EQ(made.size(), 80U);
+    for (int second = 0; second < 68; ++second) {
+      const frames::StationConfiguration& configuration = *made[second].configuration;
+      const bool is_wrong = second >= edit_at && configuration.pmu().phasors.at(0).name == "OLD";
+      const bool is_confirmed =
+          frames::Brackets(configuration, seen, made.back().stamp).at(made[second].stamp) ==
+          frames::Confirmation::confirmed;
+      if (is_wrong || second < edit_at - 11 || second > metadata_at) {
+        ASSERT_EQ(is_confirmed, !is_wrong) << "seed " << seed << ", second " << second;
+      }
+    }
+  }
 }
 
 TEST(SttpAddress, StationsOfOnePublisherShareAConnection) {

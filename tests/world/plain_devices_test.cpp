@@ -90,7 +90,8 @@ class PlainSite {
     const Bytes packed = site::pack_model(*sealed);
     std::vector<site::Action> actions{site::ActivateModel{from_slot, sealed->hash}};
     if (!site->history->models->staged_model(sealed->hash))
-      actions.insert(actions.begin(), site::StageModel{to_hex(sealed->hash).substr(0, 8), sealed->hash, packed});
+      actions.insert(actions.begin(),
+                     site::StageModel{to_hex(sealed->hash).substr(0, 8), sealed->hash, packed});
     cluster.commit_all(*cluster.with(Role::store).front(), actions);
   }
 
@@ -132,16 +133,16 @@ class PlainSite {
   int count_lost_frames(Slot until) {
     const SlotRate rate = cluster.site->settings.rate;
     std::map<std::pair<StationId, Slot>, std::string> archived;  // By second.
-    cluster.reader().read_frames(
-        {rate.nearest(World::beginning), until + rate.per_second}, {},
-        [&](std::span<const archive::Block> blocks) {
-          for (const archive::Block& block : blocks) {
-            for (std::size_t index = 0; index < block.size(); ++index) {
-              const wire::FrameRecord record = block.frame(index);
-              archived[{record.station, record.slot / rate.per_second}] += as_text(record.frame);
-            }
-          }
-        });
+    cluster.reader().read_frames({rate.nearest(World::beginning), until + rate.per_second}, {},
+                                 [&](std::span<const archive::Block> blocks) {
+                                   for (const archive::Block& block : blocks) {
+                                     for (std::size_t index = 0; index < block.size(); ++index) {
+                                       const wire::FrameRecord record = block.frame(index);
+                                       archived[{record.station, record.slot / rate.per_second}] +=
+                                           as_text(record.frame);
+                                     }
+                                   }
+                                 });
     int lost = 0;
     for (const auto& [name, device] : devices) {
       for (const SimulatedDevice::Frame& frame : device.frames) {
@@ -177,7 +178,8 @@ class PlainSite {
       for (std::size_t first = 0; const auto& [name, ids] : pmus_of) {
         for (grid::Station& station : model.stations) {
           if (std::ranges::count(ids, station.id) == 0) continue;
-          station.address = fmt::format("{}://{}?id={}", name == "pusher" ? "push" : "tcp", name, ids.front());
+          station.address =
+              fmt::format("{}://{}?id={}", name == "pusher" ? "push" : "tcp", name, ids.front());
           station.concentrators = concentrators_from(first);
           station.paths = paths;
         }
@@ -228,7 +230,8 @@ void inflict_any_fault(PlainSite& site) {
       site.end_process(host);
       return world.after(span, [&host] { host.start(); });
     case 5:
-      return site.cut({&host}, site.random.chance(0.5) ? site.cluster.nodes() : site.cluster.with(Role::store));
+      return site.cut({&host},
+                      site.random.chance(0.5) ? site.cluster.nodes() : site.cluster.with(Role::store));
     case 6:
       return site.any_device().hang_up();
     default:
@@ -263,7 +266,8 @@ TEST(PlainDevices, EveryFrameThatAConcentratorHasHadForASecondIsArchived) {
     const auto is_spooling = [](const SimulatedHost* host) {
       return host->running() && host->node().status(host->now()).value("spooling", false);
     };
-    for (int wait = 0; wait < 40 && std::ranges::any_of(site.cluster.with(Role::concentrator), is_spooling); ++wait)
+    for (int wait = 0; wait < 40 && std::ranges::any_of(site.cluster.with(Role::concentrator), is_spooling);
+         ++wait)
       site.world.run_for(2s);
     EXPECT_EQ(site.count_lost_frames(until), 0) << "seed " << seed << ", of " << site.frames_owed;
     EXPECT_GT(site.frames_owed, 500) << "seed " << seed;

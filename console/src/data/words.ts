@@ -42,6 +42,7 @@ const reasonMeanings: Record<string, string> = {
   disconnected: "open switches leave this voltage channel in no bus",
   "not seen to move": "it may be an old reading, as it repeats the frame before or follows a gap",
   untested: "its witnesses are silent, and the stores have yet to say whether they contradicted it",
+  "configuration unconfirmed": "its publisher has announced a change",
   "back from a gap": "it may have frozen while it went unread",
   "one phase": "its row in channels.csv names one phase, and not the positive sequence",
   "frozen value": "its value has stopped changing",

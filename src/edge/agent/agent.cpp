@@ -101,7 +101,8 @@ class Agent {
         writing_("spool"),
         chores_("chores") {
     open_stations(start_time);
-    if (auto saved = session_file_->read(read_boot_clock())) saved->restore(reader_, reader_.has_inherited_a_port());
+    if (auto saved = session_file_->read(read_boot_clock()))
+      saved->restore(reader_, reader_.has_inherited_a_port());
     timer_.start_in(sync_interval);
     asked_to_hand_over_.start();
   }

@@ -207,7 +207,8 @@ void ServedStation::submit_data(const frames::StationConfiguration& configuratio
                                 const devices::Arrival& arrival) {
   const auto placement = frames::place_frame_or_sighting(configuration, frame, site_->settings.rate);
   const Slot slot = placement ? placement->slot : 0;
-  if (placement && configuration.doubt == frames::Doubt::none) devices_epoch_ = site_->settings.rate.time_of(slot) - arrival.at;
+  if (placement && configuration.doubt == frames::Doubt::none)
+    devices_epoch_ = site_->settings.rate.time_of(slot) - arrival.at;
   submit(configuration, slot, frame, warrant_.prover.prove_next(configuration, frame, last_link_), arrival);
 }
 
@@ -222,7 +223,7 @@ void ServedStation::submit(const frames::StationConfiguration& configuration, Sl
   if (std::exchange(config_, configuration.tag) != configuration.tag)
     sender_.set_configuration(configuration);
   const bool is_fresh = arrival.live || (configuration.doubt == frames::Doubt::none &&
- net::steady_clock() - arrival.at < held_live_max);
+                                         net::steady_clock() - arrival.at < held_live_max);
   sender_.submit(wall_clock(), slot, frame, proof, is_fresh,
                  birth_of(sender_, site_->settings.rate.time_of(slot), arrival));
 }

@@ -36,15 +36,17 @@ void SavedSession::restore(devices::DeviceReader& reader, bool may_go_on) const 
   }
 }
 
-std::optional<SavedSession> read_session_file(Disk& disk, const std::string& name, station::ClockReading now) {
+std::optional<SavedSession> read_session_file(Disk& disk, const std::string& name,
+                                              station::ClockReading now) {
   try {
     const std::optional<Bytes> content = disk.read_whole(name);
     if (!content) return std::nullopt;
     auto saved = decode<Saved>(*content);
     if (saved.format != format) throw Malformed("it is of format {}", saved.format);
     if (saved.at.boot != now.boot) date_before_boot(saved.memory.held);
-    return SavedSession{std::move(saved.stream_name), std::move(saved.memory),
-                        saved.is_last && saved.at.boot == now.boot && now.time - saved.at.time < recent_within};
+    return SavedSession{
+        std::move(saved.stream_name), std::move(saved.memory),
+        saved.is_last && saved.at.boot == now.boot && now.time - saved.at.time < recent_within};
   } catch (const Error& error) {
     log::warn("the file '{}' is of no use: {}", name, error.what());
     return std::nullopt;

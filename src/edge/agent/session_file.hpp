@@ -33,8 +33,8 @@ class SessionFile {
   [[nodiscard]] std::optional<SavedSession> read(station::ClockReading now) const;
   // Saves the reader's present memory, when it is run. That blocks, and may be on any thread.
   // `is_last` if the reader reads no more.
-  [[nodiscard]] std::function<void()> take_save(const devices::DeviceReader& reader, station::ClockReading now,
-                                                bool is_last) const;
+  [[nodiscard]] std::function<void()> take_save(const devices::DeviceReader& reader,
+                                                station::ClockReading now, bool is_last) const;
   void remove() const;  // It blocks.
 
  private:

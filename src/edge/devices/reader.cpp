@@ -156,7 +156,8 @@ Session::Handlers DeviceReader::session_handlers() {
       handlers_.on_held(header, frame, pauses_.date(arrival, arrival.stamp));
     };
   }
-  if (address_.transport != Transport::push) handlers.send = [this](ByteView command) { line_->send(command); };
+  if (address_.transport != Transport::push)
+    handlers.send = [this](ByteView command) { line_->send(command); };
   return handlers;
 }
 

@@ -23,8 +23,7 @@ class DeviceReader final : public Source {
   };
 
   // The address has a stream id, and for push:// a data port.
-  DeviceReader(Network& network, DeviceAddress address, Handlers handlers,
-               DeviceSockets inherited = {});
+  DeviceReader(Network& network, DeviceAddress address, Handlers handlers, DeviceSockets inherited = {});
   ~DeviceReader() override;
 
   // For a device that takes few clients, one of which may be about to let go: it is dialled without
@@ -46,7 +45,9 @@ class DeviceReader final : public Source {
   [[nodiscard]] std::string trouble() const override;
 
   // For a reader of a later process, which recalls it before its loop runs. That throws Malformed.
-  [[nodiscard]] Session::Memory memory(std::size_t held_bytes_max) const { return session_.memory(held_bytes_max); }
+  [[nodiscard]] Session::Memory memory(std::size_t held_bytes_max) const {
+    return session_.memory(held_bytes_max);
+  }
   void recall(const Session::Memory& memory, bool unbroken) { session_.recall(memory, unbroken); }
   [[nodiscard]] bool has_inherited_a_port() const { return inherited_.datagrams.descriptor() >= 0; }
   [[nodiscard]] bool needs_pmu_ids() const { return session_.needs_pmu_ids(); }
@@ -90,7 +91,7 @@ class DeviceReader final : public Source {
   std::unique_ptr<Alarm> pulse_;  // Shows `pauses_` that the process runs.
 
   std::unique_ptr<Line> line_;  // Null between connections.
-  Session session_;  // Outlasts connections, with the frames that it holds.
+  Session session_;             // Outlasts connections, with the frames that it holds.
   bool in_session_ = false;
   bool stops_any_stream_ = false;
   c37118::Splitter stream_splitter_, datagram_splitter_;

@@ -137,7 +137,8 @@ Instant Session::time_of(c37118::Stamp stamp) const {
   return c37118::time_of(stamp, std::min(power_of_ten, std::bit_ceil(largest + 1)));
 }
 
-void Session::pass(const OnData& handler, const c37118::Header& header, ByteView frame, Arrival arrival) const {
+void Session::pass(const OnData& handler, const c37118::Header& header, ByteView frame,
+                   Arrival arrival) const {
   arrival.stamp = time_of(header.stamp);
   handler(header, frame, arrival);
 }
@@ -281,7 +282,10 @@ void Session::let_jump_pass(Duration now) {
 void Session::release(Duration now, std::span<const KeptFrame> frames) {
   const auto let_go = [&](const KeptFrame& kept, bool live) {
     hand_on(now, *c37118::read_header(kept.frame), kept.frame,
-            {.live = live, .at = kept.arrival.at, .doubt = kept.arrival.doubt, .is_again = kept.arrival.is_again});
+            {.live = live,
+             .at = kept.arrival.at,
+             .doubt = kept.arrival.doubt,
+             .is_again = kept.arrival.is_again});
   };
   // One that has only just come goes first, and live.
   const bool last_is_live =
@@ -305,7 +309,8 @@ void Session::hand_on_those_that_fit(std::span<const KeptFrame> frames, Fit fit)
   for (const auto& [frame, arrival] : frames) {
     if (frame.size() != data_frame_bytes_) continue;
     pass(handlers_.on_data, *c37118::read_header(frame), frame,
-         {false, arrival.at, arrival.doubt, arrival.may_be_misread, fit, arrival.is_again || fit == Fit::second});
+         {false, arrival.at, arrival.doubt, arrival.may_be_misread, fit,
+          arrival.is_again || fit == Fit::second});
   }
 }
 
@@ -317,7 +322,8 @@ void Session::archive_misfits(std::span<const KeptFrame> frames, std::size_t oth
     archive(kept, Fit::none);
     has_any = true;
   }
-  if (has_any) handlers_.on_trouble("some of its frames fit no configuration, and are archived as undecodable");
+  if (has_any)
+    handlers_.on_trouble("some of its frames fit no configuration, and are archived as undecodable");
 }
 
 std::size_t Session::bytes_to_keep(std::size_t frame_bytes) const {

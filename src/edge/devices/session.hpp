@@ -105,8 +105,8 @@ class Session {
 
   Sign hold_ = Sign::change;  // Why frames are held. A new connection counts as a change.
   FrameQueue held_;
-  std::size_t unarchived_bytes_ = 0;  // Of the newest held frames,
-  Duration unarchived_since_{};       // the first of which came then.
+  std::size_t unarchived_bytes_ = 0;    // Of the newest held frames,
+  Duration unarchived_since_{};         // the first of which came then.
   std::uint32_t largest_fraction_ = 0;  // In a held frame's stamp.
   std::optional<Duration> jump_held_at_;
 

@@ -79,11 +79,11 @@ class SocketLine final : public Line {
     }
     if (address_.transport == Transport::udp || address_.transport == Transport::push)
       return handlers_.on_open();
-    stream_.emplace(loop_, ports_.lines, device, *address_.stream_id,
-                    net::Stream::Handlers{.on_open = handlers_.on_open,
-                                          .on_bytes = handlers_.on_bytes,
-                                          .on_close = handlers_.on_hang_up},
-                    std::move(inherited_.stream));
+    stream_.emplace(
+        loop_, ports_.lines, device, *address_.stream_id,
+        net::Stream::Handlers{
+            .on_open = handlers_.on_open, .on_bytes = handlers_.on_bytes, .on_close = handlers_.on_hang_up},
+        std::move(inherited_.stream));
     if (is_connected()) handlers_.on_open();
   }
 

@@ -54,9 +54,9 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
       on_trouble(error.what());
     }
   }
-  keeps_every_byte_ = std::ranges::all_of(std::views::iota(std::size_t{0}, stream.pmus.size()), [&](auto index) {
-    return std::ranges::count(parts_, index, &Part::position) > 0;
-  });
+  keeps_every_byte_ =
+      std::ranges::all_of(std::views::iota(std::size_t{0}, stream.pmus.size()),
+                          [&](auto index) { return std::ranges::count(parts_, index, &Part::position) > 0; });
   if (!before || c37118::data_frame_bytes(*before) != frame_bytes) return;
   const StationSplit earlier(*before, stations, [](const std::string&) {}, {}, alone && needs_pmu_ids);
   for (Part& part : parts_) part.is_new = !earlier.has(part.configuration->station);
@@ -77,8 +77,8 @@ void StationSplit::split(const c37118::Header& header, ByteView frame, const Arr
       part.doubtful = frames::with_doubt(*part.configuration, doubt);
     if (!part.untouched) {
       c37118::begin_frame(frame_, {c37118::FrameType::data, part.configuration->station, header.stamp});
-      Writer(frame_).raw(c37118::body_of(frame).subspan(part.offset,
- part.configuration->shape.bytes - c37118::frame_bytes_min));
+      Writer(frame_).raw(c37118::body_of(frame).subspan(
+          part.offset, part.configuration->shape.bytes - c37118::frame_bytes_min));
       c37118::finish_frame(frame_);
     }
     on_frame(marked ? part.doubtful : part.sighted, part.untouched ? frame : ByteView(frame_));

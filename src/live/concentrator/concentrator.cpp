@@ -90,14 +90,14 @@ class Concentrator final : public node::Node {
     if (peer.role == Role::station) on_link_down(now, peer);
     if (peer.role == Role::estimator || peer.role == Role::store) {
       relinking_ = {now, WaitingRoom::wait};
-      ++links_to_the_core_;
+      linked_nodes_.insert(peer);
       is_dismissed_ = false;
     }
     intake_.replicator().on_link_up(now, peer);
   }
 
   void on_link_down(Instant now, node::Peer peer) override {
-    if (peer.role == Role::estimator || peer.role == Role::store) --links_to_the_core_;
+    linked_nodes_.erase(peer);
     if (peer.role == Role::estimator) feed_.on_link_down(peer.id);
     if (peer.role == Role::estimator && devices_) devices_->votes().forget(peer.id);
     if (Station* station = peer.role == Role::station ? find(peer.id) : nullptr;
@@ -249,7 +249,8 @@ class Concentrator final : public node::Node {
       Leavings leavings = read_leavings(host_.disk(), clock);
       for (const std::string& damage : leavings.damage) log::warn("some held frames are lost: {}", damage);
       const std::set<std::string> unknown = file_leavings(
-          leavings, {*site_, *self, false, {clock.boot, host_.steady_time(), now}, surroundings_.network->now()},
+          leavings,
+          {*site_, *self, false, {clock.boot, host_.steady_time(), now}, surroundings_.network->now()},
           [this](const SpoolRecord& record) { intake_.saver().take_left(record); });
       for (const std::string& stream : unknown)
         log::warn("device {}: its held frames stay on the disk, as no model says whose they are", stream);
@@ -263,7 +264,7 @@ class Concentrator final : public node::Node {
 
   // One node's word may be outdated, so it counts only while no other takes this concentrator's link.
   void on_dismissal(node::Peer from) {
-    if (links_to_the_core_ > 0 || std::exchange(is_dismissed_, true)) return;
+    if (!linked_nodes_.empty() || std::exchange(is_dismissed_, true)) return;
     log::warn("{} says that this concentrator is banned or revoked, so it leaves its devices to others",
               site::name_of_node(*site_, static_cast<NodeId>(from.id)));
   }
@@ -344,7 +345,8 @@ class Concentrator final : public node::Node {
 
   // Whether a model has come near, taken effect or been left behind since the roster was read.
   [[nodiscard]] bool is_roster_stale(Slot current) const {
-    const std::array<Slot, 5> offsets{-rate().slots_in(PlainDevices::passed_on_after_a_move), rate().slots_in(PlainDevices::publishers_lead),
+    const std::array<Slot, 5> offsets{-rate().slots_in(PlainDevices::passed_on_after_a_move),
+                                      rate().slots_in(PlainDevices::publishers_lead),
                                       rate().slots_in(PlainDevices::lead), 0,
                                       -rate().slots_in(PlainDevices::linger)};
     return std::ranges::any_of(offsets, [&](Slot offset) {
@@ -488,7 +490,8 @@ class Concentrator final : public node::Node {
 
   void tend_devices(Instant now) {
     const PlainDevices::Reach reach{feed_.reaches_a_cell(now), intake_.replicator().can_save(),
-                                    feed_.replicas_reached(now) > 0, is_dismissed_, intake_.saver().is_spool_full()};
+                                    feed_.replicas_reached(now) > 0, is_dismissed_,
+                                    intake_.saver().is_spool_full()};
     devices_->tick(now, reach);
     const std::optional<wire::StandInWaits> word = devices_->take_word_for_stores(reach);
     if (!word) return;
@@ -529,7 +532,7 @@ class Concentrator final : public node::Node {
   bool doubted_clock_ = false;  // Then.
   Duration started_{};
   bool draining_ = false;
-  int links_to_the_core_ = 0;  // To estimators and stores.
+  std::set<node::Peer> linked_nodes_;  // Estimators and stores.
   bool is_dismissed_ = false;
 
   CellFeeds feed_;

@@ -310,7 +310,8 @@ void Intake::pass_on(Instant now, const Judged& arrival, SlotCopies& copies) {
   feed_.add(now, arrival.record, on_time);
   if (arrival.station.signing != grid::Signing::none)
     feed_.add_predecessors(now, arrival.configuration->shape, arrival.record, true, on_time);
-  if (taps_.wants(arrival.station.id)) pass_to_taps(arrival);
+  // An estimate can flag a value that may be misread, but another tool's stream can't.
+  if (taps_.wants(arrival.station.id) && !arrival.configuration->may_be_outdated) pass_to_taps(arrival);
 }
 
 // Whoever taps a station can check a signature, but may lack the secret for a MAC. They may be of an earlier

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "frames/partial.hpp"
+
 namespace meridian::frames {
 namespace {
 
@@ -9,7 +11,8 @@ constexpr Duration sighting_saved_within = 15s;
 
 bool agrees(const Seen& seen, const StationConfiguration& configuration) {
   return seen.configuration->hash == configuration.hash ||
-         c37118::mean_the_same(seen.configuration->parsed, configuration.parsed);
+         c37118::mean_the_same(seen.configuration->parsed, configuration.parsed) ||
+         are_gathered_consistently(*seen.configuration, configuration);
 }
 
 // Frames of one size had this PMU's block in two places, so some may hold another's readings.

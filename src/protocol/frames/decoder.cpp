@@ -70,6 +70,7 @@ Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotR
       layout_(configuration->pmu()),
       station_(configuration->station),
       is_of_cfg3_(configuration->pmu().is_from_cfg3),
+      may_be_outdated_(configuration->may_be_outdated),
       rate_(rate),
       configuration_(std::move(configuration)) {
   const grid::StationIndex index = model.find_station(configuration_->station);

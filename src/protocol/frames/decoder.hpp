@@ -47,6 +47,7 @@ class Decoder {
   void prefetch() const { prefetch_bytes(sources_.data(), sources_.size() * sizeof(Source)); }
 
   [[nodiscard]] const StationConfiguration& configuration() const { return *configuration_; }
+  [[nodiscard]] bool may_be_outdated() const { return may_be_outdated_; }
   [[nodiscard]] bool is_of_cfg3() const { return is_of_cfg3_; }
   // The model's channels that the configuration lacks, or names twice (Reason::channel_not_in_frame).
   [[nodiscard]] const std::vector<grid::ChannelIndex>& absent_channels() const { return absent_channels_; }
@@ -70,7 +71,7 @@ class Decoder {
   FrameShape shape_;
   c37118::BlockLayout layout_;
   StationId station_;
-  bool is_of_cfg3_;
+  bool is_of_cfg3_, may_be_outdated_;
   SlotRate rate_;
   std::uint32_t channel_count_ = 0;
   std::vector<Source> sources_;                               // The channels, then the breakers.

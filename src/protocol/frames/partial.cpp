@@ -5,8 +5,9 @@
 namespace meridian::frames {
 namespace {
 
+// Such frames are cut from no stream's.
 bool may_be_gathered(const StationConfiguration& configuration) {
-  return !configuration.sighted_stream && configuration.pmu().is_from_cfg3 &&
+  return configuration.cut == 0 && configuration.pmu().is_from_cfg3 &&
          configuration.pmu().format == c37118::Format{.polar = true};
 }
 
@@ -31,6 +32,16 @@ bool differ(const std::vector<Channel>& channels, const std::vector<Value>& valu
       return true;
   }
   return false;
+}
+
+// Whether one list is the other with some left out.
+template <class Channel>
+bool differ_by_omissions(const std::vector<Channel>& one, const std::vector<Channel>& other) {
+  const std::vector<Channel>& fewer = one.size() < other.size() ? one : other;
+  const std::vector<Channel>& more = one.size() < other.size() ? other : one;
+  auto next = fewer.begin();
+  for (const Channel& channel : more) next += next != fewer.end() && *next == channel ? 1 : 0;
+  return next == fewer.end();
 }
 
 // The bits that are the device's own.
@@ -58,6 +69,12 @@ bool are_gathered_alike(const StationConfiguration& one, const StationConfigurat
   c37118::Configuration levelled = one.parsed;
   levelled.pmus.front().nominal_hz = other.pmu().nominal_hz;
   return c37118::read_alike(levelled, other.parsed);
+}
+
+bool are_gathered_consistently(const StationConfiguration& one, const StationConfiguration& other) {
+  return may_be_gathered(one) && may_be_gathered(other) &&
+         differ_by_omissions(one.pmu().phasors, other.pmu().phasors) &&
+         differ_by_omissions(one.pmu().analogs, other.pmu().analogs);
 }
 
 bool is_part_of(const StationConfiguration& of_part, ByteView part, const StationConfiguration& of_whole,

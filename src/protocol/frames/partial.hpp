@@ -18,6 +18,9 @@ std::optional<int> number_of_gathered(const c37118::DigitalWord& word);
 // Whether they differ at most in the nominal frequency, which readers take from the model, and so may learn
 // at different times. No value of such a frame depends on it.
 bool are_gathered_alike(const StationConfiguration& one, const StationConfiguration& other);
+// Whether they differ only in what signals they have. Each value says which signal it is, so one that has
+// only come or gone gets no other misread.
+bool are_gathered_consistently(const StationConfiguration& one, const StationConfiguration& other);
 // Whether `whole` says all that `part` does, in other bytes. They are sound data frames of one time.
 bool is_part_of(const StationConfiguration& of_part, ByteView part, const StationConfiguration& of_whole,
                 ByteView whole);

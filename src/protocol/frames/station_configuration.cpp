@@ -8,6 +8,8 @@ namespace {
 // No device's: the second is in 2106, and all ones would be a likelier filler.
 c37118::Stamp stamp_for(Doubt doubt) { return {0xFFFF'FFD0, static_cast<std::uint32_t>(doubt), 0}; }
 
+constexpr std::uint32_t outdated_bit = 1 << 16;  // In a sighted stream's stamp, above the stream's id.
+
 }  // namespace
 
 ConfigurationPtr parse_configuration(StationId station, ByteView frame) {
@@ -34,7 +36,10 @@ ConfigurationPtr parse_configuration(StationId station, ByteView frame) {
     configuration.doubt = doubt_in(frame);
     const auto id = static_cast<std::uint16_t>(header->stamp.fraction);
     const auto cut = static_cast<std::uint16_t>(header->stamp.second);
-    if (header->stamp == stamp_for_sighted_stream(id, cut)) {
+    c37118::Stamp stamp = header->stamp;
+    stamp.fraction &= ~outdated_bit;
+    if (stamp == stamp_for_sighted_stream(id, cut)) {
+      configuration.may_be_outdated = stamp != header->stamp;
       configuration.sighted_stream = id;
       configuration.cut = cut;
     }
@@ -56,6 +61,12 @@ Doubt doubt_in(ByteView configuration) {
 ConfigurationPtr with_doubt(const StationConfiguration& configuration, Doubt doubt) {
   return parse_configuration(configuration.station,
                              c37118::encode_configuration(configuration.parsed, stamp_for(doubt)));
+}
+
+ConfigurationPtr as_maybe_outdated(const StationConfiguration& sighted) {
+  c37118::Stamp stamp = stamp_for_sighted_stream(sighted.sighted_stream.value(), sighted.cut);
+  stamp.fraction |= outdated_bit;
+  return parse_configuration(sighted.station, c37118::encode_configuration(sighted.parsed, stamp));
 }
 
 c37118::Stamp stamp_for_sighted_stream(std::uint16_t stream_id, std::uint16_t cut) {

@@ -43,6 +43,8 @@ struct StationConfiguration {
   // apart. Like a doubt, it stands in the stamp.
   std::optional<std::uint16_t> sighted_stream;
   std::uint16_t cut = 0;  // With it: where the reader took the PMU's block from, as cut_of gives it.
+  // With it: the publisher had given notice of a change, and had yet to say what had changed.
+  bool may_be_outdated = false;
   Bytes frame;
   Digest hash{};
   c37118::Configuration parsed;
@@ -56,6 +58,7 @@ using ConfigurationPtr = std::shared_ptr<const StationConfiguration>;
 // id or stream id is `station`.
 ConfigurationPtr parse_configuration(StationId station, ByteView frame);
 ConfigurationPtr with_doubt(const StationConfiguration& configuration, Doubt doubt);
+ConfigurationPtr as_maybe_outdated(const StationConfiguration& sighted);
 Doubt doubt_in(ByteView configuration);  // Without parsing it. Any bytes give an answer.
 c37118::Stamp stamp_for_sighted_stream(std::uint16_t stream_id, std::uint16_t cut = 0);
 

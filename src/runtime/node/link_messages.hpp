@@ -32,8 +32,9 @@ struct Relink {
   MERIDIAN_FIELDS(life)
 };
 
-// In place of a Join, to a concentrator that is banned or whose certificate is revoked. No node tells it of the
-// site's changes any more, and it may be keeping a device from its stand-ins. So its Node does get this one.
+// In place of a Join, to a concentrator that is banned or whose certificate is revoked. No node tells it of
+// the site's changes any more, and it may be keeping a device from its stand-ins. So its Node does get this
+// one.
 struct Dismissal {
   static constexpr std::uint8_t kind = 0x09;
   MERIDIAN_FIELDS()

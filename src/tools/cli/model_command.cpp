@@ -163,7 +163,7 @@ void activate(const Options& options) {
   require_no_orphans(*change_client.site(), *change_client.site()->history->models->staged_model(hash));
   print_effect(change_client,
                operations::activate_model(change_client, hash, time_of_model(*change_client.site(), options),
-options.note, options.force));
+                                          options.note, options.force));
 }
 
 void roll_back(const Options& options) {
@@ -171,8 +171,8 @@ void roll_back(const Options& options) {
   std::optional<Digest> hash;
   if (!options.model.empty()) hash = operations::find_staged(*change_client.site(), options.model).hash;
   const site::SitePtr before = change_client.site();
-  const Slot from_slot =
-      operations::roll_back(change_client, hash, time_of_model(*before, options), options.note, print_aside, options.force);
+  const Slot from_slot = operations::roll_back(change_client, hash, time_of_model(*before, options),
+                                               options.note, print_aside, options.force);
   print_effect(change_client, from_slot);
   // Nothing may hold up a rollback.
   if (const auto note = note_on_orphans(*before, *operations::staged_at(*change_client.site(), from_slot)))
@@ -229,7 +229,8 @@ const Command model("model", "Check, compare, stage, try, activate and roll back
   for (CLI::App* verb : {&activating, &rollback}) {
     options->add_site_and_note(*verb);
     verb->add_option("--at", options->at, "The time from which it holds (three seconds from now)");
-    verb->add_flag("--force", options->force, "Without waiting for STTP publishers to answer their new readers");
+    verb->add_flag("--force", options->force,
+                   "Without waiting for STTP publishers to answer their new readers");
   }
   activating.add_option("NAME", options->model, "Its name or hash")->required();
   rollback.add_option("NAME", options->model, "The model to undo or call off, if it isn't the last");

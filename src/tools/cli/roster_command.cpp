@@ -85,7 +85,8 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
       });
   options->add_site_and_note(removing);
   removing.add_option("NODE", options->name, "Its name")->required();
-  removing.add_flag("--force", options->force, "Without waiting for STTP publishers to answer their next readers");
+  removing.add_flag("--force", options->force,
+                    "Without waiting for STTP publishers to answer their next readers");
 
   CLI::App& salvaging = verbs.add(
       "salvage", "Save the frames that wait on a removed or replaced concentrator's disk", [options] {

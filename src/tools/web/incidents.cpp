@@ -91,6 +91,7 @@ std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& find
     case Reason::current_flows:
     case Reason::channel_not_in_frame:
     case Reason::one_phase:
+    case Reason::configuration_unconfirmed:
       return Kind::model;
     case Reason::copies_differ:
     case Reason::concentrator_disagrees:

@@ -19,6 +19,7 @@ def test_a_device_that_has_hung_up_at_a_rivals_pace_keeps_both_paths(lab):
 def test_a_concentrator_that_is_banned_over_http_lets_go_of_its_device(lab):
     site, reader = site_whose_only_reader_is_cut_off(lab)
     Api(site, token=operator_token(site)).change(action="ban", concentrator=reader)
+    lab.heal()
     promise(soon(lambda: not site.lacking(1, *let_pass(1)), 8), "no frame of the device is archived")
 
 

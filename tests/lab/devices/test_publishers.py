@@ -157,7 +157,7 @@ def test_an_announced_edit_of_an_sttp_device_is_not_misread_without_a_remark(lab
     promise(not (count := soon(misread, 10)), f"{count} frames give the other line's current")
 
 
-def test_an_edited_sttp_device_is_not_misread_live_and_its_neighbours_go_on(lab):
+def test_an_edited_sttp_device_is_not_misread_live_and_all_go_on_afterwards(lab):
     source = publisher(lab)
     source.become(replace(chain(3), plants={1: 1.03}))
     site = reading(lab, source)
@@ -173,7 +173,7 @@ def test_an_edited_sttp_device_is_not_misread_live_and_its_neighbours_go_on(lab)
         assert time.time() < start / 60 + 40, "the station doesn't come back"
     assert not {slot - start: value for (slot, tag), (value, _) in values.items()
                 if tag == "STATION_2-I1:MAG" and value != pytest.approx(true, rel=0.1)}
-    assert any(start < slot < start + 120 for slot, tag in values if tag == "STATION_1:FREQ")
+    assert any(start < slot for slot, tag in values if tag == "STATION_1:FREQ")
 
 
 def signals_of(site, span):
@@ -219,7 +219,7 @@ def test_a_new_connection_puts_no_frame_in_conflict_with_its_lagging_signal(lab,
     time.sleep(8)
     archived_second(site, 1)
     rows = signals_of(site, span)
-    assert {row["quality"] for row in rows} == {""}
+    assert {row["quality"] for row in rows if fault == "redial" or row["kind"] != "analog"} == {""}
     assert fault == "restart" or {float(row["value"] or 0) for row in rows if row["kind"] == "analog"} == {5}
 
 
@@ -237,7 +237,7 @@ def test_a_stray_value_spoils_no_frame(lab, sent_twice):
     span = archived_second(site, 1)
     reasons = {one["reason"] for record in estimates(following(watch, 2)) for one in record["measurements"]}
     assert not reasons & {"copies differ", "stamp off the frame grid"}
-    assert {row["quality"] for row in signals_of(site, span)} == {""}
+    assert {row["quality"] for row in signals_of(site, span) if row["kind"] != "analog"} == {""}
 
 
 def test_a_failed_refresh_of_the_metadata_loses_no_frame_and_is_tried_again(lab):

@@ -36,7 +36,9 @@ def test_an_upgrade_loses_no_frame_of_an_agent_or_of_a_device_with_two_paths(lab
 
 @pytest.mark.parametrize("way", ["restart", "salvage"])
 def test_the_frames_that_release_0_5_held_as_it_was_killed_are_archived(lab, monkeypatch, way):
-    monkeypatch.setattr("harness.BINARY", built("released/0.5.0/build/meridian"))
+    released = built("released/0.5.0/build/meridian")
+    for module in "harness", "lab":
+        monkeypatch.setattr(f"{module}.BINARY", released)
     site = lab.wired(paths=1).begin()
     await_only_reader(site, "concentrator-1")
     meter, disk = site.meters[1], site.data_folder("concentrator-1")
@@ -46,7 +48,7 @@ def test_the_frames_that_release_0_5_held_as_it_was_killed_are_archived(lab, mon
     site.kill(*site.nodes)
     assert list(disk.glob("held-*"))
     meter.silent, meter.describes = True, always
-    monkeypatch.setattr("harness.BINARY", BINARY)
+    monkeypatch.undo()
     site.start(*site.nodes.keys() - {"concentrator-1"})
     wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
     assert site.lacking(1, *span)
@@ -55,5 +57,8 @@ def test_the_frames_that_release_0_5_held_as_it_was_killed_are_archived(lab, mon
         wait_for(lambda: not list(disk.glob("held-*")), "the files to go")
     else:
         site.run("roster salvage", "concentrator-1", disk)
+    # Its reader stops the stream for a moment now and then, to get an answer.
+    unsent = set(range(span[0] * site.rate, span[1] * site.rate)) - set(meter.delivered)
+    assert len(unsent) < site.rate
     for station in site.meters:
-        promise_archived(site, station, *span, patience_s=20)
+        promise_archived(site, station, *span, spare=len(unsent), patience_s=20)

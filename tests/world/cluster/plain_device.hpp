@@ -31,7 +31,7 @@ class SimulatedDevice {
   c37118::Configuration configuration;
   bool pushes = false;  // To whoever listens. It then takes no commands.
   std::size_t clients_max = 8;
-  bool serves_newest = false;   // Otherwise it turns a client too many away.
+  bool serves_newest = false;  // Otherwise it turns a client too many away.
   bool streams_unasked = false;
   bool describes = true;
   Instant announces_until;  // With status bit 10.

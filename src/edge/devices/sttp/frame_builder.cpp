@@ -76,7 +76,7 @@ std::uint8_t time_quality_in(const std::optional<sttp::Value>& flags) {
 }  // namespace
 
 FrameBuilder::FrameBuilder(const sttp::Device& device, const WantedStation& wanted, int nominal_hz)
-    : has_c37118_status_(device.has_c37118_status) {
+    : has_c37118_status_(device.has_c37118_status), source_(wanted.device_tag) {
   using enum sttp::Kind;
   const StationId station = wanted.station;
   if (std::max(device.signals.size(), device.phasors.size()) > device_signals_max)
@@ -90,12 +90,11 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, const WantedStation& want
       throw Error("its signal {} has the SignalReference of another", tables::excerpt(signal.tag));
     if (const sttp::Phasor* phasor = device.phasor_of(signal)) phasors[phasor->position] = phasor;
   }
-  Meanings meanings;
   const auto add_place = [&](sttp::Kind kind, int position = 0, const std::string& name = "") {
     const auto found = offered.find({kind, position});
     signals_.push_back(found == offered.end() ? sttp::Guid{} : found->second->id);
     if (found != offered.end())
-      meanings[signals_.back()] = fmt::format("{} {}", static_cast<int>(kind), name);
+      meanings_[signals_.back()] = fmt::format("{} {}", static_cast<int>(kind), name);
   };
 
   c37118::Pmu pmu{.name = device.acronym.substr(0, cfg3_name_bytes),
@@ -131,44 +130,32 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, const WantedStation& want
   if (std::ranges::count(signals_, sttp::Guid{}) == std::ssize(signals_))
     throw Error("it has no measured signals");
   signals_[time_quality_place_] = device.time_quality;
-  configuration_ = frames::parse_configuration(
-      station,
-      c37118::encode_configuration({.type = c37118::FrameType::cfg3,
-                                    .stream_id = station,
-                                    .pmus = {pmu},
-                                    .data_rate = static_cast<std::int16_t>(rate_of(device, wanted))}));
-  meanings_ = std::make_shared<const Meanings>(std::move(meanings));
+  configuration_ = sighted({.type = c37118::FrameType::cfg3,
+                            .stream_id = station,
+                            .pmus = {pmu},
+                            .data_rate = static_cast<std::int16_t>(rate_of(device, wanted))});
   progress_.resize(signals_.size());
   expected_.resize(signals_.size());
-  steps_ = StepDetector(configuration_->parsed);
-  last_numbers_.resize(pmu.analogs.size() + pmu.digitals.size(), NAN);
 }
 
 void FrameBuilder::set_nominal_hz(int nominal_hz) {
   c37118::Configuration changed = configuration_->parsed;
   changed.pmus.front().nominal_hz = nominal_hz;
-  configuration_ =
-      frames::parse_configuration(configuration_->station, c37118::encode_configuration(changed));
+  configuration_ = sighted(changed);
   left_out_.clear();
 }
 
-void FrameBuilder::note_metadata(bool is_outdated) {
-  is_metadata_outdated_ = is_outdated;
-  may_be_edited_ &= is_outdated;
+frames::ConfigurationPtr FrameBuilder::sighted(const c37118::Configuration& configuration) const {
+  return frames::parse_configuration(
+      configuration.stream_id,
+      c37118::encode_configuration(configuration, frames::stamp_for_sighted_stream(source_)));
 }
 
-// Of the frame that has just been made from it.
-bool FrameBuilder::has_jumped(const Draft& draft) {
-  constexpr float analog_jump_least = 0.1F;  // Of its size.
-  bool jumped = steps_.take(frame_) != Step::none;
-  const auto values = std::span(draft.values).last(last_numbers_.size());
-  for (std::size_t index = 0; index < values.size(); ++index) {
-    if (!values[index] || std::isnan(values[index]->number)) continue;
-    const float last = std::exchange(last_numbers_[index], values[index]->number);
-    const bool is_analog = index < configuration_->pmu().analogs.size();
-    jumped |= std::abs(last_numbers_[index] - last) > (is_analog ? analog_jump_least * std::abs(last) : 0);
-  }
-  return jumped;
+bool FrameBuilder::reads_otherwise_than(const FrameBuilder& other) const {
+  return std::ranges::any_of(meanings_, [&](const auto& signal) {
+    const auto found = other.meanings_.find(signal.first);
+    return found != other.meanings_.end() && found->second != signal.second;
+  });
 }
 
 void FrameBuilder::expect(std::vector<bool> places) {
@@ -327,7 +314,7 @@ const frames::ConfigurationPtr& FrameBuilder::configuration_with(
     std::vector<c37118::DigitalWord>& digitals = rest.pmus.front().digitals;
     for (const std::size_t index : missing)
       digitals.erase(digitals.begin() + static_cast<std::ptrdiff_t>(index));
-    reduced_ = frames::parse_configuration(configuration_->station, c37118::encode_configuration(rest));
+    reduced_ = sighted(rest);
     left_out_ = std::move(missing);
   }
   return reduced_;
@@ -378,12 +365,8 @@ void FrameBuilder::send(Draft& draft, bool archive_only, const OnFrame& on_frame
     if (const auto bits = word_of(word)) put(frame_, *bits);
   }
   c37118::finish_frame(frame_);
-  if (!archive_only && has_jumped(draft)) may_be_edited_ |= is_metadata_outdated_;
   on_frame(configuration_with(words), time, frame_,
-           {.live = !archive_only,
-            .at = draft.begun,
-            .may_be_misread = archive_only || may_be_edited_,
-            .fit = may_be_edited_ ? Fit::guess : Fit::first});
+           {.live = !archive_only, .at = draft.begun, .may_be_misread = archive_only});
 }
 
 }  // namespace meridian::devices

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "devices/source.hpp"
-#include "devices/step_detector.hpp"
 #include "sttp/metadata.hpp"
 
 namespace meridian::devices {
@@ -20,12 +19,12 @@ class FrameBuilder {
  public:
   using OnFrame =
       std::function<void(const frames::ConfigurationPtr&, Instant stamp, ByteView frame, const Arrival&)>;
-  using Meanings = std::map<sttp::Guid, std::string>;  // What each signal is read as.
 
   // Throws Error if the device can't be a station.
   FrameBuilder(const sttp::Device& device, const WantedStation& wanted, int nominal_hz);
 
-  [[nodiscard]] const std::shared_ptr<const Meanings>& meanings() const { return meanings_; }
+  // Whether some signal that both have is read as something else.
+  [[nodiscard]] bool reads_otherwise_than(const FrameBuilder& other) const;
   [[nodiscard]] const frames::ConfigurationPtr& configuration() const { return configuration_; }
   // For each place in the frame, its signal, or zeros if the device has none.
   [[nodiscard]] const std::vector<sttp::Guid>& signals() const { return signals_; }
@@ -41,10 +40,6 @@ class FrameBuilder {
   }
   // From its like on the last connection, so that values that lag still join their frames.
   void take_parts_of(FrameBuilder& former) { parts_ = std::move(former.parts_); }
-
-  // While the publisher has announced a change, and its metadata is still to come. That doesn't say whose
-  // change it is. So this device's frames are only for the archive from the first in which a value jumps.
-  void note_metadata(bool is_outdated);
 
   // `now` is any time that never steps.
   void add(Duration now, std::size_t place, const sttp::Value& value, const OnFrame& on_frame);
@@ -82,7 +77,7 @@ class FrameBuilder {
   void close(Drafts::iterator draft, const OnFrame& on_frame);
   void forget(Drafts::iterator part, const OnFrame& on_frame);
   void send(Draft& draft, bool archive_only, const OnFrame& on_frame);
-  bool has_jumped(const Draft& draft);
+  [[nodiscard]] frames::ConfigurationPtr sighted(const c37118::Configuration& configuration) const;
   const frames::ConfigurationPtr& configuration_with(std::span<const std::optional<sttp::Value>> words);
 
   bool has_c37118_status_;
@@ -92,7 +87,8 @@ class FrameBuilder {
   std::vector<sttp::Guid> signals_;
   std::size_t time_quality_place_ = 0;
   std::deque<sttp::Value> early_time_qualities_;  // Their frames haven't begun.
-  std::shared_ptr<const Meanings> meanings_;
+  std::map<sttp::Guid, std::string> meanings_;    // What each signal is read as.
+  std::uint16_t source_;                          // As its sightings name it.
   std::vector<bool> expected_;
   std::size_t expected_count_ = 0;
   bool has_a_predecessor_ = false;
@@ -102,9 +98,6 @@ class FrameBuilder {
   sttp::Ticks newest_ = 0;  // Of the one that was begun last.
   std::uint64_t serial_ = 0;
   Bytes frame_;
-  StepDetector steps_;
-  std::vector<float> last_numbers_;  // Of the analog values and digital words.
-  bool is_metadata_outdated_ = false, may_be_edited_ = false;
 };
 
 }  // namespace meridian::devices

@@ -6,8 +6,8 @@ namespace {
 constexpr Duration link_tick_interval = 80ms;
 static_assert(link_tick_interval < PauseWatch::pause_least);
 constexpr Duration bytes_patience = 12s;  // A publisher with nothing to send says so every five seconds.
-// Some say nothing while they prepare their metadata. One that has died is as silent, so only every other
-// connection waits this long.
+// Some say nothing while they prepare their metadata. Until one has said anything it may be dead, so then
+// only every other connection waits this long.
 constexpr Duration slow_metadata_patience = 100s;
 constexpr Duration values_patience = 60s;
 constexpr Duration values_missed_after = 3s;
@@ -33,6 +33,11 @@ void PublisherLink::want(std::vector<WantedStation> stations) {
   if (metadata_) session_->subscribe(frames_.bind(*metadata_, wanted_));
 }
 
+void PublisherLink::sight_last_frames() {
+  if (session_ && !session_->awaits_metadata()) frames_.sight_last_frames();
+  tell_state();
+}
+
 void PublisherLink::tick() {
   timer_.start_in(link_tick_interval);
   const Duration now = net::steady_clock();
@@ -43,8 +48,7 @@ void PublisherLink::tick() {
                      [this](const std::optional<net::Endpoint>& publisher, const std::string& failure) {
                        publisher ? dial(*publisher) : disconnect(failure);
                      });
-  } else if (attempt_ && !pauses_.has_just_ended(now) &&
-             is_overdue(now)) {
+  } else if (attempt_ && !pauses_.has_just_ended(now) && is_overdue(now)) {
     awaits_slow_metadata_ = session_ && !metadata_ && !awaits_slow_metadata_;
     disconnect(metadata_ ? "it sends no data" : "it doesn't answer as an STTP publisher does");
   } else if (tls_ && session_ && stream_->is_open()) {
@@ -63,7 +67,8 @@ void PublisherLink::tick() {
 }
 
 bool PublisherLink::is_overdue(Duration now) const {
-  if (session_ && !metadata_ && awaits_slow_metadata_) return now - dialled_at_ > slow_metadata_patience;
+  if (session_ && !metadata_ && (awaits_slow_metadata_ || heard_at_ > dialled_at_))
+    return now - dialled_at_ > slow_metadata_patience;
   return now - heard_at_ > bytes_patience || now - values_at_ > values_patience;
 }
 
@@ -128,10 +133,11 @@ void PublisherLink::start_session() {
           }});
 }
 
-void PublisherLink::hand_on(StationFrames::Frame frame) {
+void PublisherLink::hand_on(const std::function<void(StationFrames::Frame)>& handler,
+                            StationFrames::Frame frame) {
   frame.arrival = pauses_.date(frame.arrival, frame.stamp);
   frame.arrival.stamp = frame.stamp;
-  handlers_.on_frame(std::move(frame));
+  if (handler) handler(std::move(frame));
 }
 
 void PublisherLink::on_bytes(ByteView bytes) {

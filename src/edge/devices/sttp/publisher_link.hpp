@@ -20,6 +20,7 @@ class PublisherLink {
   struct Handlers {
     std::function<void(const sttp::Metadata&)> on_metadata;  // May be empty. An Error ends the connection.
     std::function<void(StationFrames::Frame)> on_frame;
+    std::function<void(StationFrames::Frame)> on_sighting;  // May be empty.
     // After each read, and several times a second. The trouble is as Source has it.
     std::function<void(bool is_connected, const std::string& trouble)> on_state;
     // Asked before each packet. Without room, the connection ends.
@@ -30,6 +31,7 @@ class PublisherLink {
 
   void want(std::vector<WantedStation> stations);
   void set_nominal_hz(int nominal_hz) { frames_.set_nominal_hz(nominal_hz); }  // STTP states none.
+  void sight_last_frames();                                                    // And tells the state.
 
  private:
   void tick();
@@ -38,7 +40,7 @@ class PublisherLink {
   void ask_aside();
   void start_session();
   void on_bytes(ByteView bytes);
-  void hand_on(StationFrames::Frame frame);
+  void hand_on(const std::function<void(StationFrames::Frame)>& handler, StationFrames::Frame frame);
   void disconnect(const std::string& cause);
   void tell_state();
 
@@ -56,7 +58,8 @@ class PublisherLink {
   std::optional<sttp::SubscriberSession> session_, aside_session_;
   std::optional<sttp::Metadata> metadata_;
   StationFrames frames_{c37118::Pmu{}.nominal_hz,
-                        [this](StationFrames::Frame frame) { hand_on(std::move(frame)); }};
+                        std::bind_front(&PublisherLink::hand_on, this, handlers_.on_frame),
+                        std::bind_front(&PublisherLink::hand_on, this, handlers_.on_sighting)};
   Duration dialled_at_{}, heard_at_{}, values_at_{};
 
   PauseWatch pauses_{net::steady_clock()};

@@ -2,14 +2,10 @@
 
 #include <strings.h>
 
+#include "frames/sighting.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::devices {
-namespace {
-
-constexpr std::size_t unsure_bytes_max = 128 << 20;
-
-}  // namespace
 
 const sttp::Device& device_of(const sttp::Metadata& metadata, const WantedStation& wanted) {
   const int id = wanted.pmu_id.value_or(wanted.station);
@@ -49,6 +45,7 @@ std::vector<sttp::Guid> StationFrames::bind(const sttp::Metadata& metadata,
           builder = std::move(former);
         } else {
           builder.succeed(former, passing_on(*old));
+          if (builder.reads_otherwise_than(former)) relabelled_.insert(wanted);
         }
         before.erase(old);
       } else if (const auto ended = ended_.find(wanted);
@@ -60,57 +57,49 @@ std::vector<sttp::Guid> StationFrames::bind(const sttp::Metadata& metadata,
       trouble_ = fmt::format("station {}: {}", wanted.station, error.what());
     }
   }
-  for (auto& old : before) old.second.finish_all_but_the_newest(passing_on(old));
+  for (auto& old : before) {
+    old.second.finish_all_but_the_newest(passing_on(old));
+    // It is no longer wanted. After a hang-up, a notice may have been on its way.
+    if (!stations.empty()) sight(old, sightings_[old.first].take_last());
+  }
   if (!before.empty() || !builders_.empty()) ended_ = std::move(before);
-  retract_misread_frames();
+  sightings_.clear();  // So each station's next frame opens a bracket.
   return ids;
 }
 
 void StationFrames::note_metadata(bool is_outdated) {
-  is_metadata_outdated_ = is_outdated;
-  if (is_outdated) return;
-  for (auto& [meanings, kept] : unsure_) {
-    for (Frame& frame : kept) {
-      frame.arrival.live = false;
-      if (frame.arrival.fit == Fit::guess && builders_.contains(frame.wanted)) on_frame_(std::move(frame));
-    }
-  }
-  unsure_.clear();
-  guesses_.clear();
-  unsure_bytes_ = 0;
+  if (std::exchange(is_metadata_outdated_, is_outdated) == is_outdated) return;
+  sightings_.clear();
+  outdated_.clear();
 }
 
-// A signal that has only come or gone gets no other misread.
-void StationFrames::retract_misread_frames() {
-  for (auto& [meanings, kept] : unsure_) {
-    const auto builder = kept.empty() ? builders_.end() : builders_.find(kept.front().wanted);
-    if (builder == builders_.end()) continue;
-    const auto has_changed = [&before = *meanings](const auto& signal) {
-      const auto found = before.find(signal.first);
-      return found != before.end() && found->second != signal.second;
-    };
-    if (std::ranges::none_of(*builder->second.meanings(), has_changed)) continue;
-    for (Frame& frame : std::exchange(kept, {})) {
-      frame.configuration = frames::with_doubt(*frame.configuration, frames::Doubt::retraction);
-      frame.arrival.live = false;
-      on_frame_(std::move(frame));
-    }
-  }
+void StationFrames::sight_last_frames() {
+  for (const auto& station : builders_) sight(station, sightings_[station.first].take_last());
+}
+
+void StationFrames::sight(const Builders::value_type& station,
+                          std::optional<MetadataSightings::Moment> moment) {
+  if (!moment || !on_sighting_) return;
+  const frames::ConfigurationPtr& configuration = station.second.configuration();
+  const frames::Sighting sighting{.time = moment->stamp,
+                                  .follows_two_signs = relabelled_.erase(station.first) > 0};
+  on_sighting_({station.first,
+                configuration,
+                moment->stamp,
+                frames::encode_sighting(*configuration, sighting),
+                {.live = false, .at = moment->at}});
 }
 
 FrameBuilder::OnFrame StationFrames::passing_on(const Builders::value_type& station) {
   return [this, &station](const frames::ConfigurationPtr& configuration, Instant stamp, ByteView bytes,
                           const Arrival& arrival) {
     Frame frame{station.first, configuration, stamp, {bytes.begin(), bytes.end()}, arrival};
-    const bool is_kept = is_metadata_outdated_ && unsure_bytes_ < unsure_bytes_max;
-    if (is_kept) {
-      unsure_bytes_ += sizeof frame + bytes.size();
-      unsure_[station.second.meanings()].push_back(frame);
-    }
-    if (arrival.fit == Fit::guess || (is_metadata_outdated_ && !is_kept)) {
-      frames::ConfigurationPtr& guess = guesses_[configuration->hash];
-      if (!guess) guess = frames::with_doubt(*configuration, frames::Doubt::guess);
-      frame.configuration = guess;
+    if (is_metadata_outdated_) {
+      frames::ConfigurationPtr& marked = outdated_[configuration->hash];
+      if (!marked) marked = frames::as_maybe_outdated(*configuration);
+      frame.configuration = marked;
+    } else if (arrival.live) {
+      sight(station, sightings_[station.first].note_frame({stamp, arrival.at}));
     }
     on_frame_(std::move(frame));
   };
@@ -139,17 +128,17 @@ void StationFrames::add_packet(Duration now, const sttp::SignalIndexPtr& index,
   std::vector<Builders::value_type*> touched;
   for (const sttp::Value& value : values) {
     for (const auto& [station, place] : routes_[value.signal]) {
-      if (touched.empty() || touched.back() != station) {
-        touched.push_back(station);
-        station->second.note_metadata(is_metadata_outdated_);
-      }
+      if (touched.empty() || touched.back() != station) touched.push_back(station);
       station->second.add(now, place, value, passing_on(*station));
     }
   }
   // Silent devices are looked at only while others send: on a link that has stalled, the rest may yet come.
   if (now - swept_at_ >= 1s) {
     swept_at_ = now;
-    for (auto& any : builders_) touched.push_back(&any);
+    for (auto& any : builders_) {
+      touched.push_back(&any);
+      sight(any, sightings_[any.first].take_due(now));
+    }
   }
   for (Builders::value_type* station : touched) station->second.finish_overdue(now, passing_on(*station));
 }

@@ -15,12 +15,13 @@ SttpReader::SttpReader(net::Loop& loop, const PublisherLink::Settings& settings,
       timer_(loop, [this] { hand_on_some(); }),
       thread_("sttp", std::min(own_precedence().value_or(Precedence::ordinary), Precedence::solving)) {
   reports_->open(loop, [this](const std::shared_ptr<Report>& report) { take(*report); });
+  const auto add = [this](StationFrames::Frame frame) {
+    waiting_bytes_ += bytes_taken_by(frame);
+    unsent_.frames.push_back(std::move(frame));
+  };
   const PublisherLink::Handlers on_its_thread{
-      .on_frame =
-          [this](StationFrames::Frame frame) {
-            waiting_bytes_ += bytes_taken_by(frame);
-            unsent_.frames.push_back(std::move(frame));
-          },
+      .on_frame = add,
+      .on_sighting = add,
       .on_state =
           [this](bool is_connected, const std::string& trouble) {
             unsent_.state = {is_connected, trouble};
@@ -45,12 +46,21 @@ void SttpReader::set_nominal_hz(int nominal_hz) {
   thread_.loop().post([this, nominal_hz] { link_->set_nominal_hz(nominal_hz); });
 }
 
+void SttpReader::confirm() {
+  ++confirmations_awaited_;
+  thread_.loop().post([this] {
+    unsent_.confirms = true;
+    link_->sight_last_frames();
+  });
+}
+
 void SttpReader::pass_to(Handlers handlers) {
   handlers_ = std::move(handlers);
   if (!trouble().empty()) handlers_.on_trouble(trouble());
 }
 
 void SttpReader::take(Report& report) {
+  confirmations_awaited_ -= report.confirms ? 1 : 0;
   const State before = std::exchange(state_, report.state);
   if (!trouble().empty() && trouble() != before.second) handlers_.on_trouble(trouble());
   std::ranges::move(report.frames, std::back_inserter(frames_));

@@ -13,7 +13,7 @@ class SttpReader final : public Source {
  public:
   // They run on the caller's loop, and may not destroy the reader.
   struct Handlers {
-    std::function<void(const StationFrames::Frame&)> on_frame;
+    std::function<void(const StationFrames::Frame&)> on_frame;  // Sightings too.
     std::function<void(const std::string& cause)> on_trouble;  // Not repeated while the cause stays the same.
   };
 
@@ -26,6 +26,10 @@ class SttpReader final : public Source {
 
   [[nodiscard]] bool is_connected() const override { return state_.first; }
   [[nodiscard]] std::string trouble() const override { return state_.second; }
+  void confirm() override;
+  [[nodiscard]] bool awaits_an_answer() const override {
+    return confirmations_awaited_ > 0 || !frames_.empty();
+  }
   // As in net::Loop, for the frames that the caller has been given.
   [[nodiscard]] Duration read_through() const { return read_through_; }
 
@@ -35,6 +39,7 @@ class SttpReader final : public Source {
     State state;
     std::vector<StationFrames::Frame> frames;
     Duration read_through{};
+    bool confirms = false;
   };
   using Reports = net::Mailbox<std::shared_ptr<Report>>;
 
@@ -47,6 +52,7 @@ class SttpReader final : public Source {
   Duration read_through_{};
   std::deque<std::pair<std::uint64_t, Duration>> marks_;  // It moves there once so many are handed on.
   std::uint64_t handed_on_ = 0;
+  int confirmations_awaited_ = 0;
   net::Timer timer_;
 
   std::shared_ptr<Reports> reports_ = std::make_shared<Reports>();

@@ -46,7 +46,8 @@ wire::ModelPrepared ComingPublishers::prepare(const site::SitePtr& site, const s
     const auto coming = readers_.find(stream);
     const devices::Source* present = find_present_(stream).reader;
     const bool is_coming = coming != readers_.end();
-    const bool is_ready = (is_coming && coming->second->is_connected()) || (present != nullptr && present->is_connected());
+    const bool is_ready =
+        (is_coming && coming->second->is_connected()) || (present != nullptr && present->is_connected());
     answer.is_done &= !is_coming || coming->second->is_connected() || !coming->second->trouble().empty();
     for (const devices::WantedStation& wanted : stations) {
       if (is_ready) answer.ready.push_back(wanted.station);

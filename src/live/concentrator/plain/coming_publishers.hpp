@@ -23,7 +23,8 @@ class ComingPublishers {
   using FindPresent = std::function<Present(const std::string& stream)>;
 
   // The host has a loop.
-  ComingPublishers(node::Host& host, FindPresent find_present) : host_(host), find_present_(std::move(find_present)) {}
+  ComingPublishers(node::Host& host, FindPresent find_present)
+      : host_(host), find_present_(std::move(find_present)) {}
 
   // See wire::PrepareModel. One model is prepared at a time.
   // It leaves `delivered` empty.

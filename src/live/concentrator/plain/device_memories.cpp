@@ -11,8 +11,8 @@ DeviceMemories::DeviceMemories(node::Host& host, const Surroundings& surrounding
     : host_(host),
       surroundings_(surroundings),
       own_worker_(host.loop() == nullptr ? nullptr
-                                         : std::make_unique<node::ThreadWorker>(*host.loop(), wall_clock,
-                                                                                "devices", 1, Precedence::ordinary)),
+                                         : std::make_unique<node::ThreadWorker>(
+                                               *host.loop(), wall_clock, "devices", 1, Precedence::ordinary)),
       saving_(own_worker_ ? *own_worker_ : host.make_worker("devices", 1, node::Priority::normal)) {}
 
 // A stream's frames may be in several files, and some of them in two.
@@ -31,8 +31,9 @@ void DeviceMemories::inherit(Leavings leavings) {
 void DeviceMemories::restore(const std::string& stream, devices::DeviceReader& reader, bool pushes) {
   if (const auto saved = inherited_.extract(stream)) saved.mapped().restore(reader, true);
   // Saved again at once, so that a later process doesn't take this one to have ended in good order.
-  memories_[stream] = {
-      &reader, std::make_shared<agent::SessionFile>(host_.disk(), stream, session_file_of(stream)), pushes, true};
+  memories_[stream] = {&reader,
+                       std::make_shared<agent::SessionFile>(host_.disk(), stream, session_file_of(stream)),
+                       pushes, true};
 }
 
 void DeviceMemories::forget(const std::string& stream) {

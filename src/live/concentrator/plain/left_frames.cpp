@@ -19,7 +19,8 @@ Slot oldest_slot_in(const Leavings& leavings, SlotRate rate) {
   std::uint32_t oldest = std::numeric_limits<std::uint32_t>::max();
   for (const agent::SavedSession& session : leavings.sessions) {
     for (const devices::KeptFrame& kept : session.memory.held) {
-      if (const auto header = c37118::read_header(kept.frame)) oldest = std::min(oldest, header->stamp.second);
+      if (const auto header = c37118::read_header(kept.frame))
+        oldest = std::min(oldest, header->stamp.second);
     }
   }
   return rate.at_or_before(Instant{std::chrono::seconds{oldest}});
@@ -38,10 +39,12 @@ std::map<std::string, LeftStream> streams_since(Slot first, const LeavingsContex
     for (auto& [name, stream] : streams) stream.periods.push_back({from_slot});
     for (const grid::Station& station : model.stations) {
       if (context.takes_any_station || is_listed_by(station, context.reader)) listed.insert(station.id);
-      const auto address = listed.contains(station.id) ? sound_address_of(station, context.reader) : std::nullopt;
+      const auto address =
+          listed.contains(station.id) ? sound_address_of(station, context.reader) : std::nullopt;
       if (!address) continue;
       LeftStream& stream =
-          streams.try_emplace(devices::name_of_stream(*address), LeftStream{*address, {{from_slot}}}).first->second;
+          streams.try_emplace(devices::name_of_stream(*address), LeftStream{*address, {{from_slot}}})
+              .first->second;
       stream.periods.back().stations.push_back(wanted_at(*address, station, site));
     }
   };
@@ -60,22 +63,26 @@ void file_session(const agent::SavedSession& saved, const LeftStream& stream, co
   bindings.follow(stream.periods, 0);
   const auto file = [&](const c37118::Header& header, ByteView frame, const devices::Arrival& arrival) {
     const Duration age = context.arrivals_now - arrival.at;
-    const Reading reading{context.now.boot, context.now.steady - age, context.now.time - age, arrival.doubt, true};
+    const Reading reading{context.now.boot, context.now.steady - age, context.now.time - age, arrival.doubt,
+                          true};
     bindings.period_for(arrival, reading.time)
-        .split->split(header, frame, arrival, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
-          if (const SpoolRecord record{configuration, own, std::nullopt, reading}; is_readable(record))
- on_record(record);
-        });
+        .split->split(
+            header, frame, arrival, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
+              if (const SpoolRecord record{configuration, own, std::nullopt, reading}; is_readable(record))
+                on_record(record);
+            });
   };
   devices::Session session(
       stream.address.stream_id.value(), stream.address.configuration,
-      {.on_configuration = [&](const c37118::Configuration& last) { bindings.configure(last); }, .on_held = file});
+      {.on_configuration = [&](const c37118::Configuration& last) { bindings.configure(last); },
+       .on_held = file});
   try {
     session.recall(saved.memory, false);
   } catch (const Malformed&) {
     // The frames' bytes can be kept without a configuration.
     devices::Session::Memory sound{.held = saved.memory.held};
-    std::erase_if(sound.held, [](const devices::KeptFrame& kept) { return !c37118::read_header(kept.frame); });
+    std::erase_if(sound.held,
+                  [](const devices::KeptFrame& kept) { return !c37118::read_header(kept.frame); });
     session.recall(sound, false);
   }
   session.archive_held();
@@ -109,7 +116,8 @@ Leavings read_leavings(Disk& disk, station::ClockReading now) {
       add_left(leavings, now, unread.stream, unread.boot, {.held = std::move(unread.frames)});
   }
   for (agent::SavedSession& session : leavings.sessions) {
-    if (session.memory.configuration.empty()) session.memory.configuration = configurations[session.stream_name];
+    if (session.memory.configuration.empty())
+      session.memory.configuration = configurations[session.stream_name];
   }
   return leavings;
 }

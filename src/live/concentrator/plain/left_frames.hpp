@@ -22,14 +22,15 @@ Leavings read_leavings(Disk& disk, station::ClockReading now);
 
 struct LeavingsContext {
   const site::Site& site;
-  const site::NodeSpec& reader;  // That left them.
+  const site::NodeSpec& reader;    // That left them.
   bool takes_any_station = false;  // Otherwise only those that listed the reader at about that time.
   Reading now;
   Duration arrivals_now{};  // The same moment, on the arrivals' clock.
 };
 
 // Splits each frame by its stream's last configuration and the model of its own time, as a held frame is for
-// the archive. It blocks, as it unpacks every model since the oldest. Returns the streams that no model knows.
+// the archive. It blocks, as it unpacks every model since the oldest. Returns the streams that no model
+// knows.
 std::set<std::string> file_leavings(const Leavings& leavings, const LeavingsContext& context,
                                     const std::function<void(const SpoolRecord&)>& on_record);
 

@@ -98,8 +98,7 @@ void PlainDevices::list_streams(const site::Site& site, const site::NodeSpec& se
 Duration PlainDevices::unread_for() const {
   Duration longest{};
   for (const devices::SttpReader* publisher : publishers_) {
-    if (publisher->is_connected())
-      longest = std::max(longest, network_.now() - publisher->read_through());
+    if (publisher->is_connected()) longest = std::max(longest, network_.now() - publisher->read_through());
   }
   return longest;
 }
@@ -107,7 +106,8 @@ Duration PlainDevices::unread_for() const {
 bool PlainDevices::owes_frames() const {
   return std::ranges::any_of(streams_, [&](const auto& entry) {
     const Stream& stream = entry.second;
-    return stream.reader && (stream.reader->frames_held() > 0 || stream.dropped || is_publisher_moving(stream));
+    return stream.reader &&
+           (stream.reader->frames_held() > 0 || stream.dropped || is_publisher_moving(stream));
   });
 }
 
@@ -151,7 +151,8 @@ void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& se
 }
 
 PlainDevices::Stream& PlainDevices::add_to_stream(const site::Site& site, const site::NodeSpec& self,
-                                 const grid::Station& station, devices::DeviceAddress address) {
+                                                  const grid::Station& station,
+                                                  devices::DeviceAddress address) {
   const int better = rank_on_list(site, self.id, station);
   // A device that sends unasked chooses for itself, and listening costs nothing.
   const bool pushes = address.transport == devices::Transport::push;
@@ -219,7 +220,8 @@ bool PlainDevices::may_owe_frames(const Stream& stream) const {
     return true;
   const bool holds_frames = stream.reader->frames_held() > 0;
   const bool pushes = stream.address.transport == devices::Transport::push;
-  const Duration patience = holds_frames && pushes ? configuration_wait_max : StreamBindings::stamp_age_max - linger;
+  const Duration patience =
+      holds_frames && pushes ? configuration_wait_max : StreamBindings::stamp_age_max - linger;
   return (holds_frames || (stream.reader->is_connected() && !stream.is_read_out)) &&
          network_.now() - stream.dropped->first < patience;
 }
@@ -378,10 +380,12 @@ void PlainDevices::leave_unread_frames() {
   unread_->write();
 }
 
-// Every value says which signal it is, so nothing is held, sighted or remembered.
+// Every value says which signal it is, so nothing is held or remembered.
 void PlainDevices::start_subscribing(const std::string& name, Stream& stream) {
   const auto on_frame = [this, &stream](const devices::StationFrames::Frame& frame) {
-    if (std::ranges::binary_search(period_for(stream, frame.arrival).stations, frame.wanted))
+    // A model's first and last frames need the sightings beyond them.
+    if (frames::is_sighting(frame.bytes) ||
+        std::ranges::binary_search(period_for(stream, frame.arrival).stations, frame.wanted))
       on_frame_(frame.configuration, frame.bytes, frame.arrival);
   };
   const devices::SttpReader::Handlers handlers{
@@ -462,9 +466,10 @@ void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteVie
   stream.tenure.note_frame();
   const StreamBindings::Period& period = period_for(stream, arrival);
   if (arrival.live || !arrival.is_again) {
-    period.split->split(header, frame, arrival, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
-      on_frame_(configuration, own, arrival);
-    });
+    period.split->split(header, frame, arrival,
+                        [&](const frames::ConfigurationPtr& configuration, ByteView own) {
+                          on_frame_(configuration, own, arrival);
+                        });
   } else if (stream.bindings.reaches_back_to(arrival, read_at(arrival))) {
     second_copies_.add(period.split, header, frame, arrival);
   }
@@ -476,9 +481,10 @@ void PlainDevices::save_sighting(Stream& stream) {
   for (auto period = periods.begin(); period != periods.end(); ++period) {
     if (period->is_past && rate_.time_of(std::next(period)->from_slot) < ticked_at_ - sighted_after_removal)
       continue;
-    period->split->split(stream.sighting->first, [&](const frames::ConfigurationPtr& configuration, ByteView own) {
-      on_frame_(configuration, own, stream.sighting->second);
-    });
+    period->split->split(stream.sighting->first,
+                         [&](const frames::ConfigurationPtr& configuration, ByteView own) {
+                           on_frame_(configuration, own, stream.sighting->second);
+                         });
   }
 }
 
@@ -488,7 +494,8 @@ nlohmann::json PlainDevices::troubles() const {
     troubles.push_back({{"stations", {station}}, {"cause", cause}});
   for (const auto& [name, stream] : streams_) {
     if (!stream.reader) continue;
-    const std::string cause = stream.bindings.trouble().empty() ? stream.reader->trouble() : stream.bindings.trouble();
+    const std::string cause =
+        stream.bindings.trouble().empty() ? stream.reader->trouble() : stream.bindings.trouble();
     if (cause.empty()) continue;
     nlohmann::json stations = nlohmann::json::array();
     for (const devices::WantedStation& wanted : stream.stations) stations.push_back(wanted.station);

@@ -5,6 +5,10 @@
 namespace meridian::concentrator {
 namespace {
 
+std::uint16_t tag_of(const std::string& device) {
+  return Reader(sha256(as_bytes(device))).read<std::uint16_t>();
+}
+
 // In the site's first model, which is the same on all its machines, for ever.
 std::optional<devices::DeviceAddress> first_address_of(StationId id, const site::Site& site) {
   const grid::Model& model = *(site.history ? site.history->origin->models : site.models).front().model;
@@ -28,7 +32,7 @@ devices::DeviceAddress full_address_of(const grid::Station& station, const site:
 }
 
 std::optional<devices::DeviceAddress> sound_address_of(const grid::Station& station,
-                                                          const site::NodeSpec& reader) {
+                                                       const site::NodeSpec& reader) {
   if (station.address.empty()) return std::nullopt;
   try {
     return full_address_of(station, reader);
@@ -43,12 +47,14 @@ devices::WantedStation wanted_at(const devices::DeviceAddress& address, const gr
   devices::WantedStation wanted{station.id, address.pmu_id, address.acronym};
   if (address.transport == devices::Transport::sttp) {
     wanted.rate = station.rate;
+    wanted.device_tag = tag_of(
+        fmt::format("{} {} {}", address.device.text(), address.acronym, address.pmu_id.value_or(station.id)));
     wanted.usual_rate = site.settings.rate.per_second;
     return wanted;
   }
   const std::optional<devices::DeviceAddress> first = first_address_of(station.id, site);
   if (const std::string device = address.device.text(); !first || first->device.text() != device)
-    wanted.device_tag = Reader(sha256(as_bytes(device))).read<std::uint16_t>();
+    wanted.device_tag = tag_of(device);
   wanted.first_pmu_id = first ? first->pmu_id.value_or(station.id) : station.id;
   return wanted;
 }

@@ -10,7 +10,8 @@ namespace meridian::concentrator {
 // With the parts that an address may leave out. Throws Error.
 devices::DeviceAddress full_address_of(const grid::Station& station, const site::NodeSpec& reader);
 // Nothing if it has none, or one that can't be read.
-std::optional<devices::DeviceAddress> sound_address_of(const grid::Station& station, const site::NodeSpec& reader);
+std::optional<devices::DeviceAddress> sound_address_of(const grid::Station& station,
+                                                       const site::NodeSpec& reader);
 inline bool is_listed_by(const grid::Station& station, const site::NodeSpec& reader) {
   return std::ranges::count(station.concentrators, reader.name) > 0;
 }

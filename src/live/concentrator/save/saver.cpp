@@ -82,7 +82,8 @@ void Saver::save_extra(Instant now, const Judged& frame) {
     return save(now, frame);
   if (!frame.origin.is_plain()) return count(over_limit_);
   const wire::FrameRecord& record = frame.record;
-  spool({frame.configuration, record.frame, Filing{record.slot, record.delay_ms, frame.lead}}, frame.origin, false);
+  spool({frame.configuration, record.frame, Filing{record.slot, record.delay_ms, frame.lead}}, frame.origin,
+        false);
 }
 
 bool Saver::has_room_for_extra(const Station& station) {

@@ -92,7 +92,8 @@ Spool::Spool(node::Host& host, FreeMemory free_memory)
 
 bool Spool::is_full() const { return memory_bytes_ >= memory_room_; }
 bool Spool::has_room_to_spare() const {
-  return memory_bytes_ + live_reserve_bytes < (has_failed_ || has_failed_to_sync_ ? memory_room_ : memory_room_least);
+  return memory_bytes_ + live_reserve_bytes <
+         (has_failed_ || has_failed_to_sync_ ? memory_room_ : memory_room_least);
 }
 bool Spool::is_over_half_full() const { return has_failed_ || disk_bytes_ > disk_room_ / 2; }
 bool Spool::has_frames() const { return !std::ranges::all_of(pages_, &Page::is_settled); }
@@ -435,7 +436,8 @@ bool Spool::write_and_sync_all() {
   // Not on the node's own thread, which a kill couldn't end while a disk hangs.
   const std::string failure =
       std::async(std::launch::async, [&] { return try_on_disk(write_the_rest); }).get();
-  if (!failure.empty()) log::warn("the spool can't be written, so its frames are only in memory: {}", failure);
+  if (!failure.empty())
+    log::warn("the spool can't be written, so its frames are only in memory: {}", failure);
   return failure.empty();
 }
 

@@ -49,7 +49,8 @@ class Spool {
   // Both every 50 ms or so.
   void offer(const Taker& taker);
   void tick();
-  // Before the first tick, or when the host's workers have stopped. It blocks, and is false if the disk fails.
+  // Before the first tick, or when the host's workers have stopped. It blocks, and is false if the disk
+  // fails.
   bool write_and_sync_all();
 
   [[nodiscard]] bool has_frames() const;
@@ -79,7 +80,9 @@ class Spool {
     [[nodiscard]] bool is_unwritten() const {
       return content && written_bytes < content->size() && !is_settled();
     }
-    [[nodiscard]] bool is_unsynced() const { return content && synced_bytes < content->size() && !is_settled(); }
+    [[nodiscard]] bool is_unsynced() const {
+      return content && synced_bytes < content->size() && !is_settled();
+    }
   };
   using Pages = std::list<Page>;
   struct Chunk;

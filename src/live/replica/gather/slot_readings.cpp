@@ -143,7 +143,21 @@ bool SlotReadings::merge_into_main(grid::StationIndex station, const frames::Dec
   // The finer scale counts, whichever copy came first. Only once, or a run of copies could walk the values.
   if (agrees && rounding > 0 && decoder.is_of_cfg3() && !std::exchange(copies_[station].is_of_cfg3, true))
     std::ranges::copy(values_pu, writable().readings.values_pu.begin() + spec.first_channel);
+  if (agrees && !decoded.unusable) flag_if_outdated(station, decoder);
   return agrees;
+}
+
+// By any of the copies that say the same, whichever came first.
+void SlotReadings::flag_if_outdated(grid::StationIndex station, const frames::Decoder& decoder) {
+  Copies& spec = copies_[station];
+  if (!decoder.may_be_outdated() || std::exchange(spec.may_be_outdated, true)) return;
+  for (grid::ChannelIndex channel = spec.first_channel; channel < spec.first_channel + spec.channel_count;
+       ++channel) {
+    if (std::ranges::count(decoder.absent_channels(), channel) > 0) continue;
+    writable().readings.remarks.push_back({estimation::Subject::channel, channel,
+                                           estimation::Verdict::flagged, Reason::configuration_unconfirmed});
+  }
+  ++revision_;
 }
 
 void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Decoder& decoder,
@@ -168,6 +182,7 @@ void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Deco
     input.readings.remarks.push_back(
         {estimation::Subject::channel, channel, estimation::Verdict::flagged, Reason::one_phase});
   }
+  flag_if_outdated(station, decoder);
   for (const grid::BreakerIndex breaker : decoder.absent_breakers()) {
     input.readings.remarks.push_back(
         {estimation::Subject::breaker, breaker, estimation::Verdict::missing, Reason::channel_not_in_frame});

@@ -93,6 +93,7 @@ class SlotReadings {
     bool due = false;
     bool present = false;
     bool is_of_cfg3 = false;  // The main values are.
+    bool may_be_outdated = false;
     std::optional<estimation::Reason> refusal;
   };
   struct Rival {  // In step with Readings::rivals.
@@ -104,6 +105,7 @@ class SlotReadings {
   void remark_on_refusal(grid::StationIndex station);
   void decode_as_main(grid::StationIndex station, const frames::Decoder& decoder,
                       const wire::FrameRecord& record, NodeId via);
+  void flag_if_outdated(grid::StationIndex station, const frames::Decoder& decoder);
   bool merge_into_main(grid::StationIndex station, const frames::Decoder& decoder,
                        const wire::FrameRecord& record);
   void add_rival(grid::StationIndex station, const frames::Decoder& decoder, const wire::FrameRecord& record,

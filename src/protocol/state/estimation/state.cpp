@@ -63,6 +63,7 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "not seen to move",
     "back from a gap",
     "untested",
+    "configuration unconfirmed",
 });
 
 }  // namespace

@@ -73,6 +73,7 @@ enum class Reason : std::uint8_t {
   not_seen_to_move,      // A signed reading has no predecessor, or is an integer that repeats it.
   back_from_a_gap,       // Only in estimates of release 0.5.
   untested,              // A signed reading may be in a dispute that only the stores know of.
+  configuration_unconfirmed,  // Its publisher has announced a change, and not yet said what it is.
 };
 
 constexpr bool may_be_old(Reason reason) {

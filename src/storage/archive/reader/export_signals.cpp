@@ -88,6 +88,21 @@ class WantedSignals {
   std::set<std::string> found_;
 };
 
+bool has_value_of(const CheckedFrame& frame, const std::string& name) {
+  const c37118::Pmu& pmu = frame.decoder->configuration().pmu();
+  const c37118::BlockView block(pmu, c37118::body_of(frame.item.body));
+  return std::ranges::any_of(signals_of(pmu), [&](const Signal& signal) {
+    return signal.name == name && std::isfinite(value_of(signal, pmu, block).first);
+  });
+}
+
+// A fragment's status word is its reader's, and some of its values may only repeat its frame's.
+bool is_news_in_fragment(const Signal& signal, std::span<const CheckedFrame> frames) {
+  return signal.kind != Kind::status && std::ranges::none_of(frames, [&](const CheckedFrame& frame) {
+           return frame.is_reading() && has_value_of(frame, signal.name);
+         });
+}
+
 }  // namespace
 
 QueryResult export_signals(ArchiveReader& reader, const Query& query, const Sink& sink) {
@@ -96,14 +111,15 @@ QueryResult export_signals(ArchiveReader& reader, const Query& query, const Sink
   WantedSignals wanted(query);
   const auto write_rows = [&](tables::CsvWriter& table, const StationSlot& slot) {
     for (const CheckedFrame& frame : slot.frames) {
-      if (!frame.is_reading()) continue;
+      const bool is_fragment = frame.judgement == Judgement::fragment;
+      if (!frame.is_reading() && !is_fragment) continue;
       const frames::StationConfiguration& configuration = frame.decoder->configuration();
       const c37118::BlockView block(configuration.pmu(), c37118::body_of(frame.item.body));
-      const std::string quality = frame.quality(query.remarks_provisional);
+      const std::string quality = is_fragment ? "fragment" : frame.quality(query.remarks_provisional);
       const WantedSignals::List signals = wanted.of(configuration);
       for (const Signal& signal : *signals) {
         const auto [value, angle] = value_of(signal, configuration.pmu(), block);
-        if (!std::isfinite(value)) continue;
+        if (!std::isfinite(value) || (is_fragment && !is_news_in_fragment(signal, slot.frames))) continue;
         // The wire has nothing finer than a float.
         table.row(slot.time(), slot.station(), signal.name, kinds.at(static_cast<std::size_t>(signal.kind)),
                   static_cast<float>(value), static_cast<float>(angle), signal.unit, quality);

@@ -61,13 +61,16 @@ void dismiss_guesses(std::span<CheckedFrame> checked) {
   };
   if (std::ranges::none_of(checked, is_known)) return;
   for (CheckedFrame& frame : checked) {
-    if (frame.doubt == frames::Doubt::guess && (frame.is_reading() || frame.judgement == Judgement::undecodable))
+    if (frame.doubt == frames::Doubt::guess &&
+        (frame.is_reading() || frame.judgement == Judgement::undecodable))
       frame.judgement = Judgement::repeat;
   }
 }
 
 void dismiss_unlisted(std::span<CheckedFrame> checked) {
-  const auto is_listed = [](const CheckedFrame& frame) { return frame.is_reading() && !frame.is_by_unlisted_path; };
+  const auto is_listed = [](const CheckedFrame& frame) {
+    return frame.is_reading() && !frame.is_by_unlisted_path;
+  };
   if (std::ranges::none_of(checked, is_listed)) return;
   for (CheckedFrame& frame : checked) {
     if (frame.is_reading() && frame.is_by_unlisted_path) frame.judgement = Judgement::unlisted;
@@ -114,7 +117,7 @@ frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag) {
 
 std::string_view to_string(Judgement judgement) {
   constexpr std::array<std::string_view, 8> names{"unsigned",    "verified", "unverified", "bad signature",
-                                                  "undecodable", "repeat",   "fragment", "unlisted"};
+                                                  "undecodable", "repeat",   "fragment",   "unlisted"};
   return names.at(static_cast<std::size_t>(judgement));
 }
 
@@ -262,6 +265,7 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
     frame.values_pu = values;
     frame.decoder = decoder;
     frame.doubt = decoder->configuration().doubt;
+    frame.may_be_outdated = decoder->configuration().may_be_outdated;
     if (frame.decoded.unusable == estimation::Reason::undecodable_frame) continue;
 
     if (!station->is_signed()) {
@@ -292,7 +296,9 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
       }
       frame.judgement = Judgement::repeat;
       same->confirmation = std::min(same->confirmation, frame.confirmation);
-      if (frame.confirmation != frames::Confirmation::not_judged) same->is_near_an_edit &= frame.is_near_an_edit;
+      if (frame.confirmation != frames::Confirmation::not_judged)
+        same->is_near_an_edit &= frame.is_near_an_edit;
+      same->may_be_outdated |= frame.may_be_outdated;
       same->is_by_unlisted_path &= frame.is_by_unlisted_path;
       same->doubt = doubt_of_both(same->doubt, frame.doubt);
     } else {

@@ -39,13 +39,15 @@ struct CheckedFrame {
   frames::Doubt doubt{};  // Of its configuration, by all the copies that say the same.
   frames::Confirmation confirmation = frames::Confirmation::not_judged;  // Likewise.
   bool is_near_an_edit = false;  // As in frames::ConfigurationVerdict.
+  bool may_be_outdated = false;  // Its configuration, by any of those copies.
   // Its plain device didn't list its concentrator at about that time. That may have been cut off as the
   // station moved, or be an attacker's.
   bool is_by_unlisted_path = false;
 
   [[nodiscard]] bool is_reading() const { return judgement < Judgement::bad_signature; }
   [[nodiscard]] bool has_unknown_configuration() const {
-    return doubt != frames::Doubt::none || confirmation == frames::Confirmation::contradicted;
+    return doubt != frames::Doubt::none || confirmation == frames::Confirmation::contradicted ||
+           (may_be_outdated && confirmation != frames::Confirmation::confirmed);
   }
   [[nodiscard]] bool is_unconfirmed() const {
     return confirmation == frames::Confirmation::unconfirmed && !objection();

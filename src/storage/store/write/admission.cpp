@@ -212,7 +212,9 @@ Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameR
       versions >= versions_max &&
       versions_under(frames::doubt_in(*configuration.bytes), *block, route.concentrator, record.slot) >=
           versions_max * frames::frames_a_slot(*configuration.bytes, site_->settings.rate);
-  const bool capped = slot_is_full || (block != nullptr && has_filled(*block, route.concentrator, frames::doubt_in(*configuration.bytes)));
+  const bool capped =
+      slot_is_full ||
+      (block != nullptr && has_filled(*block, route.concentrator, frames::doubt_in(*configuration.bytes)));
   if (!capped) {
     const std::size_t bytes = record.frame.size() + record.proof.size();
     // A live block's first configuration is free as well: there is only one such block in a window.

@@ -292,7 +292,8 @@ Slot edit_models(changes::ChangeClient& change_client, const ModelEdit& edit, ch
   if (!edit.force && replaces_all_readers(*site, *models.front())) {
     // Concentrators dial only for a staged model.
     if (!is_staged(*site, *models.front())) {
-      const site::StageModel staging{name_of_model(*site, "readers-" + edit.purpose, 0), models.front()->hash, packed.front()};
+      const site::StageModel staging{name_of_model(*site, "readers-" + edit.purpose, 0), models.front()->hash,
+                                     packed.front()};
       change_client.commit({{staging}, draft.note});
     }
     prepare_readers(change_client, *models.front(), present);

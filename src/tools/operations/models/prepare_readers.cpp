@@ -90,8 +90,8 @@ class Readiness {
 
 // A model that is scheduled must still come after this one, or be overruled by it.
 std::optional<Instant> time_of_next_model(const site::Site& site, Slot from_slot) {
-  const auto coming =
-      site.history->models->activations_from(std::max(from_slot - 1, site::slot_for_commands(site, wall_clock())));
+  const auto coming = site.history->models->activations_from(
+      std::max(from_slot - 1, site::slot_for_commands(site, wall_clock())));
   return coming.size() > 1 ? std::optional(site.settings.rate.time_of(coming[1].from_slot)) : std::nullopt;
 }
 
@@ -107,7 +107,9 @@ bool must_prepare_readers(const site::Site& site, const grid::Model& model, Slot
 bool replaces_all_readers(const site::Site& site, const grid::Model& model) {
   return std::ranges::any_of(moves_between(*model_in_force(site), model), [](const Move& move) {
     if (move.from == nullptr) return false;
-    const auto stays = [&](const std::string& name) { return std::ranges::count(move.to->concentrators, name) > 0; };
+    const auto stays = [&](const std::string& name) {
+      return std::ranges::count(move.to->concentrators, name) > 0;
+    };
     return move.from->address != move.to->address ||
            std::ranges::none_of(move.from->concentrators | std::views::take(move.from->paths), stays);
   });
@@ -117,8 +119,9 @@ void prepare_readers(const changes::ChangeClient& change_client, const grid::Mod
   const site::Site& site = *change_client.site();
   Readiness readiness(change_client, moves_between(*model_in_force(site), model));
   const std::optional<Instant> next_model = time_of_next_model(site, from_slot);
-  const Duration patience = std::min(
-      wire::PrepareModel::patience, next_model ? *next_model - site::own_notice_max - wall_clock() : Duration::max());
+  const Duration patience =
+      std::min(wire::PrepareModel::patience,
+               next_model ? *next_model - site::own_notice_max - wall_clock() : Duration::max());
   const std::string staged_as = find_staged(site, to_hex(model.hash)).name;
   const Duration start = net::steady_clock();
   bool has_told = false;
@@ -131,7 +134,8 @@ void prepare_readers(const changes::ChangeClient& change_client, const grid::Mod
   const std::vector<StationId> stations = readiness.stations_at_risk();
   if (stations.empty()) return;
   throw Error(
-      "nothing was changed, as the STTP publisher of station {} has answered no new reader {}, and its frames "
+      "nothing was changed, as the STTP publisher of station {} has answered no new reader {}, and its "
+      "frames "
       "would be lost. Try again, or use --force",
       fmt::join(stations, ", "),
       patience < wire::PrepareModel::patience

@@ -58,8 +58,8 @@ site::NodeSpec place_new_node(const site::Site& site, Role role, const Place& pl
   return node;
 }
 
-void take_off_paths(changes::ChangeClient& change_client, const site::NodeSpec& node, bool force, const std::string& note,
-                    const Progress& progress) {
+void take_off_paths(changes::ChangeClient& change_client, const site::NodeSpec& node, bool force,
+                    const std::string& note, const Progress& progress) {
   site::Site without = *change_client.site();
   std::erase_if(without.nodes, [&](const site::NodeSpec& other) { return other.id == node.id; });
   if (const auto fault = site::fault_in_layout(without)) throw Error("{}", *fault);
@@ -67,8 +67,9 @@ void take_off_paths(changes::ChangeClient& change_client, const site::NodeSpec& 
     for (grid::Station& station : model.stations) std::erase(station.concentrators, node.name);
     assign_paths(model, without, true);
   };
-  const Slot from_slot = edit_models(change_client, {"without-" + node.name, apply, &without, staging_notice, force},
-                                     {{site::SetDraining{node.name, true}}, note});
+  const Slot from_slot =
+      edit_models(change_client, {"without-" + node.name, apply, &without, staging_notice, force},
+                  {{site::SetDraining{node.name, true}}, note});
   progress(fmt::format("draining {}", node.name));
   std::this_thread::sleep_until(without.settings.rate.time_of(from_slot) + 1s);
 }
@@ -249,8 +250,8 @@ std::vector<site::NodeSpec> add_cell(changes::ChangeClient& change_client,
   return nodes;
 }
 
-void remove_node(changes::ChangeClient& change_client, const std::string& name, bool force, const std::string& note,
-                 const Progress& progress) {
+void remove_node(changes::ChangeClient& change_client, const std::string& name, bool force,
+                 const std::string& note, const Progress& progress) {
   const site::SitePtr before = change_client.site();
   const site::NodeSpec node = node_named(*before, name);
   if (node.role == Role::concentrator) {

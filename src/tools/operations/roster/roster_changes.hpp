@@ -24,8 +24,8 @@ site::NodeSpec add_node(changes::ChangeClient& change_client, Role role, const P
                         const std::string& note);
 
 // Without `force`, a concentrator's STTP publishers must first answer their next readers.
-void remove_node(changes::ChangeClient& change_client, const std::string& name, bool force, const std::string& note,
-                 const Progress& progress);
+void remove_node(changes::ChangeClient& change_client, const std::string& name, bool force,
+                 const std::string& note, const Progress& progress);
 
 // Every node of place.machine keeps its name and id, and gets a new credential; the old ones are revoked.
 // Without `force`, none of them may still answer.

@@ -165,7 +165,8 @@ class Loads {
   }
 
   void hand_over() {
-    for (auto& [carrier, load] : std::exchange(loads_, {})) carriers_.hand_to(*carrier, std::move(load.first));
+    for (auto& [carrier, load] : std::exchange(loads_, {}))
+      carriers_.hand_to(*carrier, std::move(load.first));
   }
 
  private:
@@ -197,7 +198,8 @@ Salvaged salvage_frames(const changes::ChangeClient& change_client, const std::s
       if (!configurations[key].parsed) configurations[key] = configuration;
     }
   });
-  if (!has_files) throw Error("no frames wait in {}: it has no file named waiting-*, and no held frames", folder.string());
+  if (!has_files)
+    throw Error("no frames wait in {}: it has no file named waiting-*, and no held frames", folder.string());
 
   Salvaged salvaged{.left = {leavings.damage.begin(), leavings.damage.end()}};
   Carriers carriers(change_client);

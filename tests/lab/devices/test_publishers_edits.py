@@ -1,4 +1,4 @@
-"""Open bugs in how stations are read from an STTP publisher."""
+"""What is said of an STTP publisher's values around its edits, and of those that fit no frame."""
 
 import time
 from dataclasses import replace
@@ -44,6 +44,9 @@ def test_a_real_step_keeps_no_device_out_while_its_publisher_refuses_its_metadat
     time.sleep(2)
     assert (records := estimates(following(feed, 3)))
     promise(not all(map(lacks_a_station, records)), records[-1]["measurements"])
+    assert ("flagged", "configuration unconfirmed") in {
+        (one["verdict"], one["reason"]) for one in records[-1]["measurements"]}
+    assert records[-1]["counts"]["contested"] == 3
 
 
 def test_an_edit_that_moves_no_phasor_by_2_percent_is_not_misread_live(lab):
