@@ -36,7 +36,10 @@ On a trial site each start of the command made a token, and revoked the last one
 
 Two copies at a server that serves only its newest client took it from each other every second. A copy now doubles its pause while each link lasts about as long as the pause before it. Doubling after any short link would have made a network that drops a link every minute wait for half of each.
 
-
+| Against lib60870 on loopback, with the default options, once each | Result |
+|---|---|
+| 2.4.0: a second copy takes the server and stops, and then a breaker opens | The first copy's interrogation ended its muted link after 20 s of silence, and the estimates had the opening 5.8 s after it happened. |
+| 2.4.1: two copies | 7 links were started in the first 11 s, and 2 in the next 15 s. |
 
 ## Refusals in place of guesses
 
