@@ -14,14 +14,14 @@ The explanations now include each branch's series current, its shunts, and each 
 
 | 1,500 seeds | Before | After |
 |---|---|---|
-| Wrong remedies, with one error | 302 | 0 |
+| Wrong remedies, with one error | 254 | 0 |
 | The error isn't named, and something else is | 275 | 1 |
-| Wrong remedies, with four errors at once | 1,203 | 4 |
+| Wrong remedies, with four errors at once | 1,052 | 4 |
 | Reversed channels that are mended, of 112 | 104 | 100 |
 | Ratios of 5 or 0.2, of 103 | 96 | 89 |
 | Ratios of 0.8 or 1.25, of 109 | 86 | 68 |
 
-The test first took a remedy on a reading of exactly 0 for a wrong one, which is in the first column and makes up about 45 of its 302 and 140 of its 1,203. The design was chosen on these seeds and on 10,000 to 20,000. On 10,000 fresh seeds with one error there was no wrong remedy, and 3 errors went unnamed while something else was named. With 20 errors in 100 buses, 200 seeds gave 24 wrong remedies.
+The design was chosen on these seeds and on 10,000 to 20,000. On 10,000 fresh seeds with one error there was no wrong remedy, and 3 errors went unnamed while something else was named. With 20 errors in 100 buses, 200 seeds gave 24 wrong remedies.
 
 On public grids, with 5 timestamps, lines whose impedances are 15 to 20% off, and half as many reversed, rotated or mis-scaled channels:
 

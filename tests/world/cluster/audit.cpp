@@ -34,7 +34,8 @@ void Audit::on_delivery(const wire::Delivery& delivery) {
               delivery.estimator,
               world_.now() - site_->settings.rate.time_of(key.slot)};
   for (const wire::NamedFinding& finding : delivery.findings) {
-    estimate.names_a_branch |= finding.subject == estimation::Subject::branch;
+    estimate.names_a_branch |=
+        finding.subject == estimation::Subject::branch && finding.reason != estimation::Reason::tap_moved;
     estimate.is_model_unconfirmed |= finding.reason == estimation::Reason::model_unconfirmed;
     if (means_absent(finding)) estimate.absent.insert(finding.station);
   }

@@ -18,8 +18,8 @@ class Audit {
     Digest model{};
     std::set<StationId> absent;
     std::string estimator;
-    Duration age{};  // When a subscriber first had it.
-    bool names_a_branch = false;
+    Duration age{};               // When a subscriber first had it.
+    bool names_a_branch = false;  // Other than for its tap.
     bool is_model_unconfirmed = false;
   };
   using FrameKey = std::pair<StationId, Slot>;

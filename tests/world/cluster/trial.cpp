@@ -38,6 +38,11 @@ Trial run_trial(std::uint64_t seed, int cells, int groups) {
     drill ? run_drill(cluster, tell) : run_storm(cluster, tell);
   }
 
+  // No line ever changes here, and an incident names only lines that estimates have named.
+  for (const auto& [key, estimate] : cluster.audit.estimates) {
+    if (estimate.names_a_branch)
+      cluster.audit.violation("P3: {} names a branch that never changed", cluster.audit.name_of(key.slot));
+  }
   trial.violations = cluster.audit.violations;
   trial.simulated = cluster.world.now() - World::beginning;
   trial.estimates = cluster.audit.estimates.size();
