@@ -1,0 +1,81 @@
+# A sigma covers its value's recent move
+
+## The problem
+
+A value is *wrong* if it is over 0.01 pu and six sigmas from the truth. On 60 grids of 11,000 buses, the storm gave 5,119 wrong values in 14,400 estimates. All were `unchecked`, and three quarters came from one scrambled station whose bus nobody else saw. Short circuits did the same. Each earlier fix had been a rule for one kind of event.
+
+So we first wrote the invariant as a seeded sweep, `tests/estimation/event_sweep.hpp`. An estimator watches a calm grid for two seconds, and then one event comes and lasts for five. The sweep uses both placements of stations, with none and with 14% of them absent. Its grids were generated ones of 100 and 400 buses, case57, case118, case300 and ACTIVSg2000.
+
+| Event | Events | With a wrong value before | After, on fresh seeds |
+|---|---|---|---|
+| Trip | 7,000 | 0 | 0 |
+| Short circuit | 7,320 | 728 | 0 |
+| Gross error of an unsigned sensor | 7,320 | 344 | 0 |
+| Drifting clock of an unsigned station | 6,680 | 452 | 0 |
+| Tap move, which [unstated-taps.md](unstated-taps.md) ended | 5,896 | 653 | 0 |
+
+## The options
+
+| Option | Result |
+|---|---|
+| A protection level for each bus, by solution separation | It was over 0.25 pu at 16 to 49% of the buses of a healthy grid, and took 17 s at 11,000 buses. It only restates the statuses. |
+| Make a bus that has moved far `contested` | Up to 60% of the estimates became unusable after a real trip or islanding. |
+| Measure moves against the whole grid | It doubled the sigmas of 12% of the buses in the storm. |
+| **Measure them against a confirmed bus nearby, and only widen** | Chosen. The tables below give its steps. |
+
+## How the rule got its shape
+
+The first form took a third of the move from the nearest `anchored` or `checked` bus. It left 34 of the 1,524 events above with a wrong value, and 566 wrong values in 40 storms on case118. Tracing those gave five causes.
+
+| What was left | Cause | Change |
+|---|---|---|
+| A reversed voltage sensor, 2 pu off | The false reading got its branch called open. We had let an island with no confirmed bus go by its own mean, which took up the whole error. | Only the model and the operator can make such an island. |
+| Drifting clocks, 0.010 to 0.016 pu off | The clock dragged the `checked` reference along, by as much as that status allows. | Half the move in place of a third. A `checked` bus is itself measured against an anchored one, up to its 0.02 pu. |
+| case118's bend: `checked` buses and their neighbours, 0.05 pu off | Several liars had moved the reference. | While two stations are accused, only anchored buses are references. |
+| case118's bend: `unchecked` buses, for a few frames every 2.5 s | With 6% of the buses anchored, the reference is far away. At one phase, the storm's real swing of 0.035 pu took back most of the lie's 0.052. | While two stations are accused, the largest move of the last seconds counts too. |
+| A bus behind an idle line, 0.035 pu off | It was `contested` in calm, so it had no usual voltage. The clock's error made the line seem loaded, and the bus `unchecked`. | Contested values are learnt from too. |
+
+The two causes on case118 are what a first prototype's 216 remaining values showed too, going by their size and period. We didn't rerun those very seeds.
+
+| 40 storms on case118, 7,680 estimates | Wrong values | Sigmas over 0.005 pu |
+|---|---|---|
+| Before | 7,272 | 14% |
+| The first form | 566 | 20% |
+| Half the move, and anchored references under attack | 329 | 31% |
+| And the whole of the largest recent move | 86, at one bus and 0.010 pu | 41% |
+| Half of that move, and `checked` buses measured too | 46 | 37% |
+| Three quarters of it, on 40 fresh seeds | 166, at one bus | 39% |
+
+That last bus is `checked` and 0.05 pu off, with a sigma of 0.004. So fewer than two stations were accused, and it is the known limit of that status. Lifting the cap would widen well-measured buses after every real trip. The same fresh seeds gave no wrong value on case57, case300, case2383wp, or 1,500 and 2,000 generated buses.
+
+## Known errors were capped
+
+The quarrels worked out how far a bus might be off, and then capped that at 0.2 pu so as not to contest it. An unseen trip of 0.49 pu broke the sigma and the loose bound. Whether a quarrel contests a bus is now a flag of its own, and its size is limited only by the largest voltage. The caps of 0.05 pu beside crowds of liars and hidden splits went too. An anchored bus's sigma now covers the distance to its circle's centre, since both solves take the lines to be sound and the circle doesn't.
+
+## Result and cost
+
+Twenty fresh grids of 11,000 buses had no wrong value and no unusable estimate, in 4,800 estimates of the storm:
+
+    checks_bench storm --seed 9001 --seeds 20 --from 2.9 --warm 2 --seconds 10
+
+These shares are percentages, from `checks_bench SCENARIO --seed 701 --seeds 3 --from 6 --warm 5 --seconds 2`. They include the change to taps, which accounts for all that differs in the statuses, and for the fall on ACTIVSg10k.
+
+| Grid | Scenario | Anchored, checked, unchecked, contested, unobservable: before | After | Sigmas over 0.005 pu: before | After |
+|---|---|---|---|---|---|
+| 11,000 generated buses | Calm | 22.1, 53.3, 24.6, 0, 0 | The same | 0.03 | 0.12 |
+| | Storm | 18.9, 30.0, 39.0, 3.3, 8.8 | The same | 8.92 | 9.13 |
+| | Generator's trip | 22.1, 53.2, 24.6, 0, 0 | The same | 0.03 | 0.14 |
+| ACTIVSg10k | Calm | 18.2, 55.7, 26.1, 0, 0 | 18.2, 55.6, 26.2, 0, 0 | 1.83 | 0.07 |
+| | Storm | 15.8, 28.8, 43.1, 2.7, 9.6 | 15.8, 28.7, 43.1, 2.5, 9.9 | 10.01 | 8.81 |
+| | Generator's trip | 18.2, 55.7, 26.1, 0, 0 | 18.2, 55.6, 26.2, 0, 0 | 1.83 | 0.23 |
+| case2383wp | Calm | 12.1, 30.6, 51.9, 5.4, 0 | The same | 5.43 | 5.50 |
+| | Storm | 10.1, 8.6, 61.1, 6.7, 13.4 | The same | 19.39 | 20.83 |
+| | Generator's trip | 12.1, 30.5, 52.0, 5.4, 0 | The same | 5.45 | 7.62 |
+
+Small grids with few signed stations pay most, as the table for case118 shows. The rule adds 4% to a calm check's instructions. A sigma now depends on history, so `replay` can confirm only that a `checked` or `unchecked` one is no narrower than its frames give.
+
+## What is left
+
+The rule trusts signed stations, as the bounds do. With the errors put at signed stations, 21 of 1,200 sensor errors and 4 of 144 drifting clocks left a wrong value or a broken bound on generated grids of 100 buses.
+
+We kept the rules for short circuits' draws, quarrels and fringes. In the prototype, 3,483 short circuits left 55 wrong values in place of 3 without the quarrels. Without the fringes, slow bends and cold starts went wrong. Without the draws, a faulted line goes unnamed.
