@@ -8,11 +8,13 @@ So we first wrote the invariant as a seeded sweep, `tests/estimation/event_sweep
 
 | Event | Events | With a wrong value before | After, on fresh seeds |
 |---|---|---|---|
-| Trip | 7,000 | 0 | 0 |
-| Short circuit | 7,320 | 728 | 0 |
+| Trip | 7,000 | 0 | 1 |
+| Short circuit | 7,320 | 728 | 1 |
 | Gross error of an unsigned sensor | 7,320 | 344 | 0 |
 | Drifting clock of an unsigned station | 6,680 | 452 | 0 |
 | Tap move, which [unstated-taps.md](unstated-taps.md) ended | 5,896 | 653 | 0 |
+
+Both of those are on case300. After the trip, one value in eleven timestamps was 0.014 pu and 6.1 sigmas off. In the short circuit, a `contested` value was 2.8 pu off, where we take no voltage to be over 1.5 pu.
 
 ## The options
 
@@ -35,6 +37,8 @@ The first form took a third of the move from the nearest `anchored` or `checked`
 | case118's bend: `unchecked` buses, for a few frames every 2.5 s | With 6% of the buses anchored, the reference is far away. At one phase, the storm's real swing of 0.035 pu took back most of the lie's 0.052. | While two stations are accused, the largest move of the last seconds counts too. |
 | A bus behind an idle line, 0.035 pu off | It was `contested` in calm, so it had no usual voltage. The clock's error made the line seem loaded, and the bus `unchecked`. | Contested values are learnt from too. |
 
+A later sweep of over 30,000 short circuits on generated grids missed eight. In four, an `anchored` bus with no voltage sensor was 0.010 to 0.012 pu off, as the faulted line had pulled its circle's centre too. So only a bus whose own voltage is read is now a reference, and all others are measured, whatever their status. That ended those four. It should also cover a `checked` bus that the prototype once had 0.051 pu off across a faulted line, but none of our sweeps met that case. The other four were `unchecked`, with errors of 0.014 to 0.24 pu and sigmas just under a sixth of that. We didn't trace them.
+
 The two causes on case118 are what a first prototype's 216 remaining values showed too, going by their size and period. We didn't rerun those very seeds.
 
 | 40 storms on case118, 7,680 estimates | Wrong values | Sigmas over 0.005 pu |
@@ -54,6 +58,8 @@ The quarrels worked out how far a bus might be off, and then capped that at 0.2 
 
 ## Result and cost
 
+The figures for storms are from before the last change, which made references of read buses only.
+
 Twenty fresh grids of 11,000 buses had no wrong value and no unusable estimate, in 4,800 estimates of the storm:
 
     checks_bench storm --seed 9001 --seeds 20 --from 2.9 --warm 2 --seconds 10
@@ -72,7 +78,7 @@ These shares are percentages, from `checks_bench SCENARIO --seed 701 --seeds 3 -
 | | Storm | 10.1, 8.6, 61.1, 6.7, 13.4 | The same | 19.39 | 20.83 |
 | | Generator's trip | 12.1, 30.5, 52.0, 5.4, 0 | The same | 5.45 | 7.62 |
 
-Small grids with few signed stations pay most, as the table for case118 shows. The rule adds 4% to a calm check's instructions. A sigma now depends on history, so `replay` can confirm only that a `checked` or `unchecked` one is no narrower than its frames give.
+Small grids with few signed stations pay most, as the table for case118 shows. The rule adds 4% to a calm check's instructions. A sigma now depends on history, so `replay` can confirm only that a trusted bus's is no narrower than its frames give.
 
 ## What is left
 

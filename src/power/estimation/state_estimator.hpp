@@ -27,9 +27,7 @@ using StatePtr = std::shared_ptr<const State>;
 bool is_about_delivery(const Finding& finding);
 
 // Whether the sigma and loose bound of such a bus may be wider than StateEstimator::recompute gives.
-constexpr bool may_cover_a_move(BusStatus status) {
-  return status == BusStatus::checked || status == BusStatus::unchecked;
-}
+constexpr bool may_cover_a_move(BusStatus status) { return status < BusStatus::contested; }
 
 // Readings in, a checked state out. No I/O and no deadline: its work is bounded by counting rounds.
 // One caller at a time, but for solve_signed_ahead. Construction analyses the model, which is too slow for

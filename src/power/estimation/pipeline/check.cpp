@@ -37,7 +37,7 @@ Check::Check(const Analysis& analysis, double model_error, Team& team)
       ties_(layout_),
       bus_states_(analysis, ties_, model_error),
       hidden_splits_(layout_, model_error),
-      recent_moves_(layout_, model_error > 0),
+      recent_moves_(layout_, ties_, model_error > 0),
       untouched_(layout_),
       delivered_(layout_),
       tested_(layout_),

@@ -10,6 +10,7 @@ namespace {
 // A value's error is its move, give or take what the bus has really moved by. Six sigmas cover three moves.
 constexpr float sigmas_in_a_move = 2;
 constexpr float moves_in_a_loose_bound = 2;
+constexpr float anchored_move_min_pu = 0.005F;  // So that noise widens no anchored sigma.
 // At one phase, a real swing takes back what a lie has added. This outlasts the slowest swing's period.
 constexpr float peak_fading_s = 5;
 constexpr float peak_share = 0.75;
@@ -35,11 +36,21 @@ bool has_live_value(const BusState& bus) { return std::norm(bus.voltage_pu) > sq
 
 }  // namespace
 
-RecentMoves::RecentMoves(const Layout& layout, bool widens)
-    : layout_(layout), widens_(widens), usual_(layout.bus_count), narrow_sigmas_pu_(layout.bus_count) {}
+RecentMoves::RecentMoves(const Layout& layout, const ShownTies& ties, bool widens)
+    : layout_(layout),
+      ties_(ties),
+      widens_(widens),
+      usual_(layout.bus_count),
+      narrow_sigmas_pu_(layout.bus_count) {}
 
 bool RecentMoves::has_history(BusIndex bus, const BusState& state) const {
   return has_live_value(state) && std::norm(usual_[bus].voltage_pu) > square(live_voltage_min_pu);
+}
+
+// A status speaks of false stations. Only a reading of its own voltage also clears a bus of a short circuit
+// on the lines that show it.
+bool RecentMoves::is_reference(BusIndex bus, const BusState& state, BusStatus status) const {
+  return state.status == status && ties_.is_read(bus) && has_history(bus, state);
 }
 
 float RecentMoves::gap_s_before(Instant time) const {
@@ -75,7 +86,7 @@ void RecentMoves::spread(std::size_t first, std::span<const BusState> buses, con
     for (const grid::BranchEnd& end : layout_.topology.ends_at(reached_[next])) {
       const BusIndex bus = end.far_bus;
       if (frame_of_[bus] >= 0 || is_open(end.branch)) continue;
-      if (!is_attacked_ && buses[bus].status == BusStatus::checked && has_history(bus, buses[bus])) {
+      if (!is_attacked_ && is_reference(bus, buses[bus], BusStatus::checked)) {
         const Phasor first_factor = frames_[frame].first_factor;
         begin_frame(bus,
                     {quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu), bus, first_factor,
@@ -100,7 +111,7 @@ void RecentMoves::find_frames(const Selection& selection, std::span<const BusSta
   for (const BusStatus status : {BusStatus::anchored, BusStatus::checked}) {
     const std::size_t first = reached_.size();
     for (BusIndex bus = 0; bus < layout_.bus_count && !is_done(); ++bus) {
-      if (buses[bus].status != status || frame_of_[bus] >= 0 || !has_history(bus, buses[bus])) continue;
+      if (frame_of_[bus] >= 0 || !is_reference(bus, buses[bus], status)) continue;
       const Phasor factor = quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu);
       begin_frame(bus, {factor, bus, factor, static_cast<float>(buses[bus].sigma_pu / alarm_sigmas)});
     }
@@ -137,7 +148,8 @@ void RecentMoves::widen(Instant time, const Selection& selection, std::span<BusS
     move_pu *= std::max(0.0F, 1 - believed_share(move_pu, gap_s));
     if (is_attacked_) move_pu = std::max(move_pu, peak_share * fading * usual.peak_pu);
     const double sigma_pu = move_pu / sigmas_in_a_move + frame.sigma_pu;
-    if (sigma_pu <= narrow_sigmas_pu_[bus]) continue;
+    const bool is_slight = state.status == BusStatus::anchored && move_pu < anchored_move_min_pu;
+    if (is_slight || sigma_pu <= narrow_sigmas_pu_[bus]) continue;
     state.sigma_pu = std::max(state.sigma_pu, sigma_pu);
     state.loose_bound_pu += moves_in_a_loose_bound * move_pu;
   }

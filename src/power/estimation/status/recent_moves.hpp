@@ -1,5 +1,6 @@
 #pragma once
 
+#include "estimation/facts/shown_ties.hpp"
 #include "estimation/memory/learnt_steps.hpp"
 #include "estimation/selection.hpp"
 
@@ -11,8 +12,8 @@ namespace meridian::estimation {
 // turning, and most of any swing or sag, cancel in that. It only ever widens. See journal/recent-moves.md.
 class RecentMoves {
  public:
-  // Not `widens` in a network that is declared exact.
-  RecentMoves(const Layout& layout, bool widens);
+  // Not `widens` in a network that is declared exact. The caller keeps `ties` up to date.
+  RecentMoves(const Layout& layout, const ShownTies& ties, bool widens);
 
   // It changes nothing that later timestamps go by.
   void widen(Instant time, const Selection& selection, std::span<BusState> buses);
@@ -46,10 +47,12 @@ class RecentMoves {
   void spread(std::size_t first, std::span<const BusState> buses, const auto& is_open);
   [[nodiscard]] Phasor turn_of(std::span<const BusIndex> some, std::span<const BusState> buses) const;
   [[nodiscard]] bool has_history(BusIndex bus, const BusState& state) const;
+  [[nodiscard]] bool is_reference(BusIndex bus, const BusState& state, BusStatus status) const;
   [[nodiscard]] float move_of(BusIndex bus, const BusState& state, Phasor factor) const;
   [[nodiscard]] float gap_s_before(Instant time) const;
 
   const Layout& layout_;
+  const ShownTies& ties_;
   bool widens_;
   std::vector<Usual> usual_;  // By bus.
   Instant last_ = Instant::min();
