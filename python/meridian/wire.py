@@ -27,6 +27,7 @@ MALFORMED = (ValueError, LookupError, OverflowError, struct.error)
 
 class Kind(enum.IntEnum):
     WELCOME = 0x80
+    SUBSCRIBE = 0x81
     UNSUBSCRIBE = 0x82
     TIME = 0x83
     BUS_LIST = 0x84
@@ -35,6 +36,7 @@ class Kind(enum.IntEnum):
     REFUSAL = 0x87
     MISSED_CORRECTIONS = 0x88
     GATEWAYS = 0x89
+    RESUME = 0x8A
     OFFER = 0x8B
     WANT = 0x8C
     START = 0x8D
@@ -95,6 +97,17 @@ def _filter(wanted: Filter, corrections: bool) -> bytes:
     lists = _list("i", wanted.buses) + _list("i", wanted.areas)
     everything = wanted.buses is None and wanted.areas is None
     return bytes([everything]) + lists + struct.pack("<I??", wanted.every, wanted.findings, corrections)
+
+
+def subscribe(wanted: Filter, corrections: bool, from_slot: int, held: Sequence[int]) -> bytes:
+    """The request of protocol 1, for users' own clients.
+
+    `held` is the newest version of each slot just before `from_slot`, oldest first, and 0 after a skip.
+    """
+    fields = _filter(wanted, corrections) + struct.pack("<q", from_slot)
+    if corrections and from_slot:
+        return bytes([Kind.RESUME]) + fields + _list("I", held)
+    return bytes([Kind.SUBSCRIBE]) + fields
 
 
 def want(wanted: Filter, corrections: bool, resuming: bool) -> bytes:
