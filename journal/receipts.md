@@ -1,6 +1,6 @@
 # Receipts
 
-**The problem.** When all five stores of a shard answered, a read took that for proof that nothing was lost. Witnesses (`storage/store/coverage/origins.cpp`) listed the exceptions, so a loss was hidden whenever a witness was away, late or itself restored.
+**The problem.** When all five stores of a shard answered, a read took that for proof that nothing was lost. Witnesses listed the exceptions, so a loss was hidden whenever a witness was away, late or itself restored.
 Five tests showed that, and five empty stores exported no rows with exit code 0. The same witnesses also recorded losses where there were none.
 
 **The decision.** A read is whole only on a positive record. [docs/internals/stores.md](../docs/internals/stores.md#receipts) describes the result. A receipt counts each slot, since backfill could make up a block's total. It counts only what three machines hold, since a frame that was never acknowledged is no loss.
@@ -16,7 +16,7 @@ The first column's were argued and not built.
 | Compare receipts by digests of pages | Each store lists the windows that it owes, and takes over those that a peer has settled | One list then serves live windows, backfill, new disks and the upgrade |
 | Compare only damaged or old spans with their receipts | Every read is compared | Segments can vanish without any store knowing. A block with the receipt's fingerprint isn't decoded for this. |
 
-The first row has a price. Snapshots of three whole disks, from the last seconds before a power cut, can't be told from that power cut. The README has this among its limits.
+The first row has a price. Snapshots of three whole disks, from the last seconds before a power cut, can't be told from that power cut. [Breaks](breaks.md) later took the first column's way for crashes.
 
 ## What each part gained
 
@@ -59,7 +59,7 @@ Sealing in turns then showed a fourth. A start took every window in its log for 
 
 The witnesses and the marks then noticed the same losses twice, each with a file written every 2 s and a message to every store and estimator.
 
-Deleting the witnesses outright was rejected. Receipts begin only when an upgrade is finished, so three disks that are lost before that would go unnoticed, and the first receipts would then vouch for what was left. So the witnesses now stop at the upgrade, and a new site never runs them. Their code can go with the next release.
+Deleting the witnesses outright was rejected. Receipts begin only when an upgrade is finished, so three disks that are lost before that would go unnoticed, and the first receipts would then vouch for what was left. So the witnesses now stop at the upgrade, and a new site never runs them. Their code went with release 0.6.
 
 What did go is all that only *shortened* a loss: each disk's gains, the allowance for slow copies, and new vouchers, with their hooks in sealing and filing. A loss before the upgrade is finished now reaches back to the archive's start, even if backups return. Vouchers that release 0.3 recorded still count.
 

@@ -64,3 +64,9 @@ The profile is flat: hashing the chains took 11%, summing 10% and CRCs 8%. CRCs 
 Afterwards, an hour of one signal of each of 100 stations reached pandas in 2.58, 3.18 and 2.71 s on 32 cores. It had taken 3.2 to 4.2 s on 11, so some of that gain may be the machine's.
 
 A month of one signal still misses 100 ms on a busy machine, and wasn't timed on a quiet one. The first kind of query that the benchmark times is always slower than larger ones after it. I suspect that each of a gateway's query threads is then still making its own connections.
+
+## Bans
+
+A banned concentrator's remarks on a frame's time count for nothing, but summaries that were made before the ban went on leaving those frames out.
+
+Bans could simply have joined the print of all that frames are judged by. One ban would then have made every summary again, and doubted for good all those whose frames are deleted. So each summary names the bans that it was made under, and says whether it used every frame. A new ban outdates only those that didn't, or that don't say. A lifted ban outdates those that name it. A summary whose frames are deleted stays as it is, and still counts the frames that it left out.

@@ -1,0 +1,47 @@
+# Breaks
+
+**The problem.** The stores took their disks for the latest unless some witness knew better. Three disks that went back to snapshots of their last 3 s left no witness, and nor did a whole site that went back to an orderly stop, which hid 240 acknowledged frames. A site that was installed afresh read as empty and complete. No number of witnesses ends this, since a snapshot of a disk looks exactly like a stop at that moment.
+
+**The decision.** A *break* is a moment through which no three of a shard's stores ran. The stores record each one in a set that only readers use. [The manual](../docs/internals/stores.md#when-stores-stop-together) has the rules.
+
+## The property
+
+`Breaks.HideNoLossUnderAnyFaultsOfDisks` stops machines together, three times a run, and brings them back on their own disks, on empty ones or on snapshots. A read of each lost frame must be in doubt. Only after a snapshot of an orderly stop, or for backfill, may it merely state its assumption. Its stations send one frame in thirty, so every read lacks a due frame, as that of a real fleet does.
+
+| 100 seeds | Breaks switched off | With breaks |
+|---|---|---|
+| Seeds that hide a loss | 81 | 0 |
+| Seconds in doubt, with a joint stop about every 40 s | 7% | 60% |
+| Seconds in doubt, with only orderly restarts and two machines lost | Not measured | 0 of 8,666 |
+
+The first column is this code with its breaks switched off, and not release 0.5. Its runs end at their first hidden loss, so they cover 7,801 s against 12,252 s.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Doubt the owed windows at once, in the set that lost disks use | It mended the snapshots and the rollback in one line, and failed 30 of the 77 other tests of receipts and losses. That set also keeps `three_copies` false, and some young sites were doubted back to 1970. |
+| Doubt the outage after an orderly stop too | Argued. It would turn the rollback into exit code 3, but so it would every restart of a fleet with one silent station. |
+| Doubt only an orderly outage that is long | Argued. The threshold would be a guess, and a site that was switched off for a night would be in doubt. |
+| State the assumption only where a due frame is missing | Argued. Every block before the break would have to be decoded twice, and a real fleet nearly always lacks some frame. |
+| Let breaks doubt estimates too | Argued. A skipped timestamp looks like a lost one, so every crash of the stores would spoil history, although the estimators keep what is unsaved. Estimates get only the assumption. |
+| Doubt every site's time before its first start | Built for sites that run from bundles. A trial site's first export of the last hour would exit with 3, so `init` vouches for those with a file that the first start removes. A bundle can't, as it may be installed twice. |
+
+Breaks are kept in slots, since a window's precision would doubt up to 9 s after the stores are back.
+
+## What stayed of the witnesses
+
+Had orderly outages been doubted, the witnesses could all have gone. As they aren't, a mark is what turns a false assumption into exit code 3. Each part was switched off in turn, against the 78 tests of receipts, losses and breaks.
+
+| Part | Without it | So |
+|---|---|---|
+| A crashed disk is intact only if three estimators were listening | Breaks doubt the same windows of frames. | It went. |
+| A copied folder counts as a lost disk | No test fails. | It went. The inode now only tells a store when to look for receipts that a slow copy has missed. |
+| The windows at risk, and the judgement in hindsight | A rollback to an orderly stop exits with 0, although the last two estimators to start know of it. | It stays. |
+| The wait for three estimators | A sound archive is taken for lost, when an estimator's word of one old disk comes late. | It stays. |
+| The gateways' marks, and `has_run` | These weren't switched off. Each is the only witness in one case of `test_one_kind_of_witness_shows_that_an_emptied_archive_had_a_past`, in which `doctor` must tell of the loss. | They stay. |
+
+## What failed
+
+- The first rule counted three members that vouch. A handover with two machines lost then left a doubt, as the newcomer isn't sure yet. It now counts those that don't vouch, among all six.
+- 40 of the stores' tests failed at first, all by added doubt. In 16 of them only the test's own setup had killed the stores. The others crash three together, and now allow that doubt and no other.
