@@ -33,6 +33,9 @@ void fill_and_shorten(std::uint64_t seed) {
   world::Random& random = rig.world.random();
   for (SimulatedHost* store : rig.stores) store->disk().capacity_bytes = 28 << 20;
   send_large_frames(rig, random.between(100s, 150s));
+  for (SimulatedHost* store : rig.stores) {
+    EXPECT_GT(store->disk().free_bytes(), 1U << 20) << "no room is left for a site change";
+  }
   // On a machine with no idle time, the summaries may be far behind.
   const bool is_machine_busy = random.chance(0.5);
   for (int round = 0; round < 4; ++round) {

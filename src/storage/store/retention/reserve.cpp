@@ -5,7 +5,8 @@ namespace {
 
 const char* const reserve_file = "reserve";
 constexpr std::uint64_t reserved_for_records_bytes = 4 << 20;
-constexpr std::uint64_t reserved_windows = 3;  // Two that are in the log, and one that is written again.
+constexpr std::uint64_t reserved_windows = 2;  // One that is being sealed, and one that is written again.
+// Such as the site change that shortens the retention time.
 constexpr std::uint64_t left_for_small_files_bytes = 2 << 20;
 constexpr std::uint64_t reserve_step_bytes = 64 << 10;  // Allows for the file system's own blocks.
 constexpr int loans_per_write_max = 4;                  // A lack of inodes is reported like one of room.
@@ -38,7 +39,7 @@ class Reserve::DrawingDisk final : public Disk {
       : reserve_(reserve), disk_(reserve.disk_), only_while_deleting_(only_while_deleting) {}
 
   void write(std::uint64_t bytes, const std::function<void()>& step) {
-    only_while_deleting_ && !reserve_.is_deleting_ ? step() : reserve_.write_with_room(bytes, step);
+    only_while_deleting_ && !reserve_.is_deleting_ ? step() : reserve_.run_with_room(bytes, step);
   }
 
   std::shared_ptr<File> create(const std::string& name) override {
@@ -55,11 +56,10 @@ class Reserve::DrawingDisk final : public Disk {
   }
   void rename(const std::string& from, const std::string& to) override {
     write(0, [&] { disk_.rename(from, to); });
-    reserve_.take_back();
   }
   void remove(const std::string& name) override {
-    disk_.remove(name);
-    reserve_.take_back();
+    const auto step = [&] { disk_.remove(name); };
+    reserve_.lent_bytes_ > 0 ? reserve_.run_with_room(0, step) : step();
   }
 
   std::vector<std::string> list(const std::string& folder) override { return disk_.list(folder); }
@@ -96,7 +96,6 @@ std::uint64_t Reserve::bytes_for_deleting() const { return wanted_bytes_ / reser
 
 // It never wants less than it has had, since the largest windows may be old ones.
 void Reserve::keep(std::uint64_t window_bytes) {
-  take_back();
   const std::scoped_lock lock(mutex_);
   grow(0, 0);
   wanted_bytes_ = std::max({wanted_bytes_.load(), held_bytes_.load(),
@@ -104,26 +103,29 @@ void Reserve::keep(std::uint64_t window_bytes) {
   if (lacking_bytes() > 0) grow(lacking_bytes(), left_for_small_files_bytes);
 }
 
-void Reserve::write_with_room(std::uint64_t bytes, const std::function<void()>& write) {
-  try {
-    return write();
-  } catch (const DiskFull&) {  // NOLINT(bugprone-empty-catch): the last try throws it again.
-  }
-  std::unique_lock lock(mutex_);
+void Reserve::run_with_room(std::uint64_t bytes, const std::function<void()>& step) {
+  const std::uint64_t free_bytes = disk_.free_bytes();
+  const std::uint64_t left_free_bytes = std::min(free_bytes, left_for_small_files_bytes);
+  const auto with_lock = [this](const auto& work) {
+    const std::scoped_lock lock(mutex_);
+    return work();
+  };
+  const auto take_back = [&] {
+    if (lent_bytes_ > 0) with_lock([&] { grow(lent_bytes_, left_free_bytes); });
+  };
+  if (free_bytes < left_free_bytes + bytes) with_lock([&] { return lend(bytes + reserve_step_bytes); });
   for (int loans = 1;; ++loans) {
-    const bool has_lent = lend(bytes + (reserve_step_bytes << loans));
     try {
-      write();
-      break;
+      step();
+      return take_back();
     } catch (const DiskFull&) {
-      if (has_lent && loans < loans_per_write_max) continue;
-      lock.unlock();
+      if (loans <= loans_per_write_max &&
+          with_lock([&] { return lend(bytes + (reserve_step_bytes << loans)); }))
+        continue;
       take_back();
       throw;
     }
   }
-  lock.unlock();
-  take_back();
 }
 
 bool Reserve::lend(std::uint64_t bytes) {
@@ -140,12 +142,6 @@ bool Reserve::lend(std::uint64_t bytes) {
   } catch (const DiskError&) {
     return false;
   }
-}
-
-void Reserve::take_back() {
-  if (lent_bytes_ == 0) return;
-  const std::scoped_lock lock(mutex_);
-  grow(lent_bytes_, 0);
 }
 
 void Reserve::grow(std::uint64_t bytes, std::uint64_t left_free_bytes) {

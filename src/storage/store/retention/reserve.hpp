@@ -40,10 +40,9 @@ class Reserve {
   class DrawingDisk;
   class DrawingFile;
 
-  // Runs the write again with more room each time, for as long as it throws DiskFull and there is more.
-  void write_with_room(std::uint64_t bytes, const std::function<void()>& write);
+  // Runs a step that takes about so many bytes, or frees some. It leaves small files the room that they had.
+  void run_with_room(std::uint64_t bytes, const std::function<void()>& step);
   bool lend(std::uint64_t bytes);
-  void take_back();
   void grow(std::uint64_t bytes, std::uint64_t left_free_bytes);
 
   Disk& disk_;
