@@ -58,25 +58,25 @@ The quarrels worked out how far a bus might be off, and then capped that at 0.2 
 
 ## Result and cost
 
-The figures for storms are from before the last change, which made references of read buses only.
+The counts of wrong values in storms are from before the last change, which made references of read buses only.
 
 Twenty fresh grids of 11,000 buses had no wrong value and no unusable estimate, in 4,800 estimates of the storm:
 
     checks_bench storm --seed 9001 --seeds 20 --from 2.9 --warm 2 --seconds 10
 
-These shares are percentages, from `checks_bench SCENARIO --seed 701 --seeds 3 --from 6 --warm 5 --seconds 2`. They include the change to taps, which accounts for all that differs in the statuses, and for the fall on ACTIVSg10k.
+These shares are percentages, from `checks_bench SCENARIO --seed 701 --seeds 3 --from 6 --warm 5 --seconds 2`. The rule changes no status. The later figures also include the new rules for frozen readings and disputes, and the change to taps, which accounts for the fall on ACTIVSg10k.
 
 | Grid | Scenario | Anchored, checked, unchecked, contested, unobservable: before | After | Sigmas over 0.005 pu: before | After |
 |---|---|---|---|---|---|
-| 11,000 generated buses | Calm | 22.1, 53.3, 24.6, 0, 0 | The same | 0.03 | 0.12 |
-| | Storm | 18.9, 30.0, 39.0, 3.3, 8.8 | The same | 8.92 | 9.13 |
-| | Generator's trip | 22.1, 53.2, 24.6, 0, 0 | The same | 0.03 | 0.14 |
+| 11,000 generated buses | Calm | 22.1, 53.3, 24.6, 0, 0 | The same | 0.03 | 0.13 |
+| | Storm | 18.9, 30.0, 39.0, 3.3, 8.8 | 18.9, 30.0, 38.9, 3.4, 8.8 | 8.92 | 9.21 |
+| | Generator's trip | 22.1, 53.2, 24.6, 0, 0 | The same | 0.03 | 0.18 |
 | ACTIVSg10k | Calm | 18.2, 55.7, 26.1, 0, 0 | 18.2, 55.6, 26.2, 0, 0 | 1.83 | 0.07 |
-| | Storm | 15.8, 28.8, 43.1, 2.7, 9.6 | 15.8, 28.7, 43.1, 2.5, 9.9 | 10.01 | 8.81 |
-| | Generator's trip | 18.2, 55.7, 26.1, 0, 0 | 18.2, 55.6, 26.2, 0, 0 | 1.83 | 0.23 |
-| case2383wp | Calm | 12.1, 30.6, 51.9, 5.4, 0 | The same | 5.43 | 5.50 |
-| | Storm | 10.1, 8.6, 61.1, 6.7, 13.4 | The same | 19.39 | 20.83 |
-| | Generator's trip | 12.1, 30.5, 52.0, 5.4, 0 | The same | 5.45 | 7.62 |
+| | Storm | 15.8, 28.8, 43.1, 2.7, 9.6 | 15.8, 28.7, 43.1, 2.5, 9.9 | 10.01 | 8.84 |
+| | Generator's trip | 18.2, 55.7, 26.1, 0, 0 | 18.2, 55.6, 26.2, 0, 0 | 1.83 | 0.36 |
+| case2383wp | Calm | 12.1, 30.6, 51.9, 5.4, 0 | The same | 5.43 | 5.53 |
+| | Storm | 10.1, 8.6, 61.1, 6.7, 13.4 | 10.0, 8.6, 60.9, 7.0, 13.4 | 19.39 | 21.12 |
+| | Generator's trip | 12.1, 30.5, 52.0, 5.4, 0 | The same | 5.45 | 8.99 |
 
 Small grids with few signed stations pay most, as the table for case118 shows. The rule adds 4% to a calm check's instructions. A sigma now depends on history, so `replay` can confirm only that a trusted bus's is no narrower than its frames give.
 
