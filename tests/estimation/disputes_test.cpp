@@ -1,6 +1,8 @@
 // A signed sensor goes wrong and is contradicted. Then its neighbours fall silent or go wrong themselves, and
 // the replicas lose their disks. No bound may break, and mending everything must end the dispute.
 
+#include <random>
+
 #include "estimation/fixtures.hpp"
 #include "estimation/memory/memory.hpp"
 

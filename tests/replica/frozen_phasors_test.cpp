@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "estimation/memory/memory.hpp"
 #include "estimation/trial.hpp"
 #include "replica/signed_devices.hpp"
@@ -130,6 +132,22 @@ TEST_P(FrozenPhasors, AreNoWitnessForAnUnsignedNeighbourThatReturnsFrozenToo) {
                 estimation::BusStatus::checked);
   }
   FAIL() << "no signed station has an unsigned neighbour";
+}
+
+// Integers that repeat by chance are left out. That must not cost much.
+TEST_P(FrozenPhasors, AreSeldomSuspectedOfSoundIntegers) {
+  std::array<int, 2> anchored{};
+  for (const bool integers : {false, true}) {
+    testing::SignedDevices devices(world_, [&](StationId) { return integers; });
+    estimation::StateEstimator estimator(model_, testing::steady);
+    for (Slot slot = testing::trial_start; slot < testing::trial_start + 60; ++slot) {
+      estimation::Readings readings = take_snapshot(world_, slot).readings;
+      devices.pass(slot, readings);
+      for (const estimation::BusState& bus : estimator.estimate(readings).buses)
+        anchored.at(integers ? 1 : 0) += bus.status == estimation::BusStatus::anchored ? 1 : 0;
+    }
+  }
+  EXPECT_GT(anchored[1], 0.95 * anchored[0]);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FrozenPhasors, ::testing::Range(0, 40));

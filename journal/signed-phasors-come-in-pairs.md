@@ -1,0 +1,47 @@
+# A signed phasor comes with the one before it
+
+## The problem
+
+A device that hangs can go on sending its last phasor under new stamps, and its agent signs them. Each estimator reads one timestamp in five, or two as a twin, so a frozen value is new once to each. Release 0.5 guessed from the station's frequency whether a voltage had turned far enough, and then excused its own false alarms: after a start, for test sets, for integers, and where a neighbour agreed. Six known bugs were holes in the guess or in an excuse.
+
+The property came first. Signed channels freeze at any frame and the grid steps at any other, among gaps, restarts, integer devices and slow ones. Five solvers take turns on 100 to 160 buses, for 300 frames and 40 seeds.
+
+| | Seeds that fail | Values outside a bound | Trusted and wrong |
+|---|---|---|---|
+| Release 0.5's guesses | 15 | 133 | 1,639 |
+| Pairs | 0 | 0 | 0 |
+
+## The design
+
+A signed phasor is used only if it differs from that of its device's frame before. The concentrator sends that frame again under the next slot. A chained signature covers its hash, so the estimator proves it with one hash. A MAC or an unchained signature is checked by itself, and so is a frame whose link is wrong. Nothing is remembered, so starts, corrections and new models need no rule.
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| Which frame is "before"? | The device's own, by the rate in its configuration | With the site's last timestamp, a device at 60 a second on a site at 10 could freeze between two, which is the old bug. The chain's last frame may be from before a gap. |
+| One record or two? | Two, matched at the estimator | A concentrator can't tell which of 32 copies with a MAC is genuine. Bundles would take 32 × 32, and a frame that overtakes its predecessor would go twice. |
+| A frame whose predecessor is missing | It counts as absent | If the first copy stood, an owned concentrator could take signed stations out by being quick. As it is, closing, thin slots and corrections need no change. |
+| An old phasor | Out of both solves | Release 0.5 kept it in the full solve, where it bore out a frozen unsigned neighbour. |
+| An integer that repeats | Out, but not called frozen | Excusing it while the station's voltage is quiet fails for a current that freezes alone beside a stiff bus. |
+| An exact zero that repeats | Used, if another phasor of the frame moves | Devices clamp open lines to zero. Leaving those out would put every such line in doubt for good. A sensor stuck at zero gives the same data, and is a wrong sensor. |
+| A frame with no new phasor | Its breaker bits go too | They are as old. |
+| Test sets | No exception | The plan was a column in stations.csv. It would have needed a new format of the model, to switch off a safety check. A source needs only noise, or 0.001 Hz of offset. |
+| Files | The older rule stays | A file may be computed, or have one timestamp. So a station that returns frozen from a gap in a file is still believed once. |
+
+None of the other options was built.
+
+## The cost
+
+| Calm, on the property's grids | Anchored | Checked | Unchecked | Contested | Unobservable |
+|---|---|---|---|---|---|
+| Signed stations send floats | 36.3% | 37.5% | 21.3% | 1.8% | 3.1% |
+| All of them send integers | 36.0% | 37.2% | 21.9% | 1.8% | 3.1% |
+
+The simulated noise is about one count of a current. Quieter instruments will repeat more often, and no real integer device was measured.
+
+On a cluster of 2,000 buses at 30 frames a second, the estimators took in 91 Mbit/s before and 105 after. That is one pair of runs on two seeds and a crowded machine.
+
+## What went wrong
+
+- An overload test failed because the system had become faster. Its simulated stations didn't chain, so each frame took two checks, and the keys got their tables in half the time. The test's squeeze was set by the work of the first second. The simulated stations now chain, as agents do.
+- The tests' noiseless meters were all frozen by this rule, and got a ripple in their last bits.
+- A frozen unsigned station that alone shows a bus is still one liar's word. Its sigma covered the error on 39 of 40 seeds.
