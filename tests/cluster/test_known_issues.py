@@ -6,11 +6,11 @@ from harness import ROOT
 
 
 def test_each_known_issue_has_its_test_and_each_test_its_line():
-    page = (ROOT / "README.md").read_text()
+    pages = "\n".join((ROOT / page).read_text() for page in ("README.md", "docs/known-issues.md"))
     written = [name for file in (ROOT / "tests" / "known").glob("test_known_*.py")
                for name in re.findall(r"(?m)^def (test_\w+)", file.read_text())]
     assert len(written) == len(set(written))
-    assert set(re.findall(r"`(test_\w+)`", page)) == set(written)
+    assert sorted(re.findall(r"`(test_\w+)`", pages)) == sorted(written)
 
 
 def test_each_disabled_unit_test_is_run_as_a_known_issue():

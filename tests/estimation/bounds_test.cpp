@@ -256,7 +256,7 @@ INSTANTIATE_TEST_SUITE_P(MovedTaps, Bounds,
                          ::testing::Values(Layouts{1, false, 0.3, 15, true},
                                            Layouts{11, false, 0.3, 15, true},
                                            Layouts{2, true, 0.3, 20, true}));
-// These anchor less than the promised share: see the README's known issues. What they claim must hold too.
+// These anchor less than the promised share: see docs/known-issues.md. What they claim must hold too.
 INSTANTIATE_TEST_SUITE_P(FewSigned, Bounds,
                          ::testing::Values(Layouts{1, false, 0.2, 10}, Layouts{11, false, 0.2, 10},
                                            Layouts{2, true, 0.2, 10}));
