@@ -46,6 +46,6 @@ The old code can't run there, so we broke the new on purpose, to see that the te
 
 ## What it costs
 
-An alarm waits for one more sync. A hole in a watcher's estimates delays alarms by 0.5 to 2 s, while it asks the archive. A gateway no longer keeps events on its disk, so if all stores are down and all gateways restart, only the last two minutes are told again.
+An alarm waits for one more sync. Heads first raised a store's system calls from 44 to 47 a timestamp, as each was passed on by itself. A store now holds one for the entries that follow it, and two runs counted 43 and 45. A hole in a watcher's estimates delays alarms by 0.5 to 2 s, while it asks the archive. A gateway no longer keeps events on its disk, so if all stores are down and all gateways restart, only the last two minutes are told again.
 
 We kept the rule that an event's first end stands. Nothing writes two ends now, but the files of releases 0.4 and 0.5 have them, and mean the first.

@@ -10,6 +10,12 @@ namespace meridian::logbook {
 namespace {
 
 constexpr Duration disk_retry_interval = 10s;
+// What a head publishes follows it at once, and one page for both saves half the messages between stores.
+constexpr Duration head_held_for = 200ms;
+
+bool comes_with_a_head(const Entry& entry) {
+  return entry.topic == Topic::head || entry.topic == Topic::pulse;
+}
 
 }  // namespace
 
@@ -188,7 +194,7 @@ void BookKeeper::answer() {
   const Duration now = host_.steady_time();
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto one = next++;
-    auto& [ask, since] = one->second;
+    auto& [ask, since, held_since] = one->second;
     const bool is_first = ask.after.life != life_;
     const std::uint64_t after = is_first ? 0 : ask.after.place;
     const auto span = one->first.role == Role::store ? std::nullopt : std::optional(ask.span);
@@ -196,10 +202,13 @@ void BookKeeper::answer() {
     page.volume = volume_;
     page.end.life = life_;
     page.is_caught_up = is_caught_up_;
-    ask.after = page.end;
     const bool is_due = (is_caught_up_ && !told_caught_up_.contains(one->first)) ||
                         (is_user(one->first.role) && now - since >= Ask::heartbeat);
-    if (!is_first && !is_due && page.is_last && page.entries.empty()) continue;
+    if (!is_first && !is_due && page.is_last && std::ranges::all_of(page.entries, comes_with_a_head)) {
+      if (page.entries.empty()) ask.after = page.end;
+      if (!page.entries.empty() && !held_since) held_since = now;
+      if (now - held_since.value_or(now) < head_held_for) continue;
+    }
     // One who asks again without reading must not fill the store's memory.
     if (is_user(one->first.role) && host_.queued_bytes(one->first) > Entry::bytes_max)
       host_.disconnect(one->first);

@@ -44,6 +44,7 @@ class BookKeeper {
   struct Waiting {
     Ask ask;
     Duration since{};
+    std::optional<Duration> held_since;  // When there was first a head to pass on, and nothing else.
   };
   struct Proposed {
     Proposal proposal;
