@@ -10,8 +10,10 @@ Release 0.5 listed seven ways to lose a plain device's frames. Four had one caus
 
 | Property, 40 seeds | 0.5 | Now |
 |---|---|---|
-| Every frame that a concentrator has had for a second is archived, under edits, moves, cuts, deaths and one salvage | 12 seeds lost 1,333 frames | NOW_A |
-| No device is unread while its reader runs, under cuts and hang-ups | 37 seeds lost 1,814 frames | NOW_B |
+| Every frame that a concentrator has had for a second is archived, under edits, moves, cuts, deaths and one salvage | 12 seeds lost 1,333 frames | None, of 60 seeds |
+| No device is unread while its reader runs, under cuts and hang-ups | 37 seeds lost 1,814 frames | None |
+
+A first sweep of the new code failed two seeds, and the wrong guess was a PDC's reordering. The test had handed salvaged frames to a concentrator that was still cut off, where the real command waits for an answer. The run of 0.5 had that fault too, so about two of its 12 seeds may be the test's.
 
 ## What a held frame is saved as
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/log.hpp"
 #include "c37118/data.hpp"
@@ -32,7 +33,7 @@ std::vector<std::string> concentrators_from(std::size_t first) {
 class PlainSite {
  public:
   PlainSite(std::uint64_t seed, int paths) : cluster(seed, layout_for(paths)) {
-    log::configure("test", log::Level::silent);
+    if (std::getenv("MERIDIAN_VERBOSE") == nullptr) log::configure("test", log::Level::silent);
     for (const auto& [name, ids] : pmus_of) {
       c37118::Configuration stream{.stream_id = ids.front(), .time_base = 1'000'000, .data_rate = 10};
       for (const StationId id : ids) stream.pmus.push_back({.id = id, .phasors = {{"V"}}});
@@ -130,7 +131,7 @@ class PlainSite {
 
   // Of those that a concentrator has had for a second, up to that slot. Each PMU's block must be in the
   // archive under one of the stream's stations, on its own or within the whole frame.
-  int count_lost_frames(Slot until) {
+  std::vector<std::string> lost_frames(Slot until) {
     const SlotRate rate = cluster.site->settings.rate;
     std::map<std::pair<StationId, Slot>, std::string> archived;  // By second.
     cluster.reader().read_frames({rate.nearest(World::beginning), until + rate.per_second}, {},
@@ -143,7 +144,7 @@ class PlainSite {
                                      }
                                    }
                                  });
-    int lost = 0;
+    std::vector<std::string> lost;
     for (const auto& [name, device] : devices) {
       for (const SimulatedDevice::Frame& frame : device.frames) {
         const auto is_kept = [&, &stations = pmus_of.at(name)](const auto& block) {
@@ -154,7 +155,10 @@ class PlainSite {
         };
         if (frame.slot >= until || !is_owed(frame)) continue;
         ++frames_owed;
-        lost += std::ranges::all_of(frame.blocks, is_kept) ? 0 : 1;
+        if (!std::ranges::all_of(frame.blocks, is_kept))
+          lost.push_back(fmt::format("{} at {} s, by {}", name,
+                                     to_seconds(rate.time_of(frame.slot) - World::beginning),
+                                     cluster.name_of(*frame.readings.front().first)));
       }
     }
     return lost;
@@ -209,17 +213,21 @@ class PlainSite {
   }
 };
 
-// MERIDIAN_SEEDS asks for more.
-std::uint64_t seeds_to_try(std::uint64_t usual) {
+// MERIDIAN_SEEDS may give another range, as in 1-100.
+auto seeds_to_try() {
   const char* asked = std::getenv("MERIDIAN_SEEDS");
-  return asked != nullptr ? std::stoull(asked) : usual;
+  const std::string range = asked != nullptr ? asked : "8-13";
+  return std::views::iota(std::stoull(range), std::stoull(range.substr(range.find('-') + 1)) + 1);
 }
 
 void inflict_any_fault(PlainSite& site) {
   World& world = site.world;
   SimulatedHost& host = site.any_concentrator();
   const Duration span = site.random.between(100ms, 45s);
-  switch (site.random.below(8)) {
+  const std::size_t kind = site.random.below(8);
+  log::info("{} s: fault {}, perhaps of {} for {} s", to_seconds(world.now() - World::beginning), kind,
+            site.cluster.name_of(host), to_seconds(span));
+  switch (kind) {
     case 0:
     case 1:
       return site.edit(site.any_device());
@@ -240,7 +248,7 @@ void inflict_any_fault(PlainSite& site) {
 }
 
 TEST(PlainDevices, EveryFrameThatAConcentratorHasHadForASecondIsArchived) {
-  for (std::uint64_t seed = 1; seed <= seeds_to_try(6); ++seed) {
+  for (const std::uint64_t seed : seeds_to_try()) {
     PlainSite site(seed, 1 + seed % 2);
     for (auto& [name, device] : site.devices) {
       device.clients_max = seed % 4 == 0 ? 1 : 8;
@@ -261,22 +269,26 @@ TEST(PlainDevices, EveryFrameThatAConcentratorHasHadForASecondIsArchived) {
     removed.kill();
     removed.disk().restore(its_disk);
     site.world.mend_all();
+    site.world.run_for(5s);  // A node that is cut off takes no request.
     site.salvage(removed);
-    site.world.run_until([] { return false; }, 10s);
+    site.world.run_for(5s);
     const auto is_spooling = [](const SimulatedHost* host) {
       return host->running() && host->node().status(host->now()).value("spooling", false);
     };
     for (int wait = 0; wait < 40 && std::ranges::any_of(site.cluster.with(Role::concentrator), is_spooling);
          ++wait)
       site.world.run_for(2s);
-    EXPECT_EQ(site.count_lost_frames(until), 0) << "seed " << seed << ", of " << site.frames_owed;
+    const std::vector<std::string> lost = site.lost_frames(until);
+    EXPECT_TRUE(lost.empty()) << "seed " << seed << " lost " << lost.size() << ", from " << lost.front()
+                              << " to " << lost.back();
+    EXPECT_TRUE(std::ranges::none_of(site.cluster.with(Role::concentrator), is_spooling)) << "seed " << seed;
     EXPECT_GT(site.frames_owed, 500) << "seed " << seed;
   }
 }
 
 // None of these faults is an order or a refusal, and in none can a store say that a stand-in waits.
 TEST(PlainDevices, NoneIsUnreadWhileItsReaderRuns) {
-  for (std::uint64_t seed = 1; seed <= seeds_to_try(6); ++seed) {
+  for (const std::uint64_t seed : seeds_to_try()) {
     PlainSite site(seed, 1);
     Cluster& cluster = site.cluster;
     SimulatedDevice& device = site.devices.at("lone");

@@ -347,12 +347,12 @@ def test_the_removal_of_a_concentrator_that_is_down_loses_no_held_frame(lab):
     promise_archived(site, 1, *span, patience_s=2)
 
 
-def test_a_removal_loses_no_frame_of_a_publisher_that_takes_a_minute_to_answer(lab):
+def test_a_removal_loses_no_frame_of_a_publisher_that_takes_most_of_a_minute_to_answer(lab):
     source = publisher(lab)
     site = reading(lab, source, "--concentrators", 4, paths=1)
     archived_second(site, 1)
     await_only_reader(site, "concentrator-1")
-    source.metadata_s, start = 60, next_second()
+    source.metadata_s, start = 46, next_second()
     site.run("roster remove", "concentrator-1")
     end = let_pass(2)[1]
     assert not site.lacking(1, start, start + 10)

@@ -46,7 +46,7 @@ def test_a_real_step_keeps_no_device_out_while_its_publisher_refuses_its_metadat
     promise(not all(map(lacks_a_station, records)), records[-1]["measurements"])
     assert ("flagged", "configuration unconfirmed") in {
         (one["verdict"], one["reason"]) for one in records[-1]["measurements"]}
-    assert records[-1]["counts"]["contested"] == 3
+    assert records[-1]["counts"]["contested"] == 2  # The third station is no STTP device.
 
 
 def test_an_edit_that_moves_no_phasor_by_2_percent_is_not_misread_live(lab):
