@@ -2,11 +2,12 @@
 
 import json
 import re
+import tarfile
 import time
 
 from asking import await_watching, events, running, set_limits
 from circuit import LINE, Circuit, chain, tripped
-from harness import wait_for
+from harness import ROOT, wait_for
 from http_client import Api
 from lab import following, promise, soon
 from subscribers.test_alarms import LOW, sagged
@@ -64,3 +65,17 @@ def test_a_trip_has_one_id_though_a_gateway_misses_it_while_the_stores_are_froze
         site.resume(name)
     wait_for(lambda: events(site, kind="line trip"), "the trip")
     promise(not soon(lambda: len(events(site, kind="line trip")) > 1, 6), events(site))
+
+
+def test_events_that_waited_on_an_earlier_releases_gateway_reach_the_stores(lab):
+    with tarfile.open(ROOT / "tests/cluster/released/0cfec84e.tar.xz") as released:
+        # A store's logbook has the format in which a gateway kept them.
+        book = released.extractfile("./site/data/store-1/logbook").read()
+        told = released.extractfile("./events.jsonl").read()
+    site = running(lab)
+    site.kill("gateway-2")
+    (file := site.data_folder("gateway-2") / "logbook").write_bytes(book)
+    site.start("gateway-2")
+    wait_for(lambda: not file.exists(), "the file to go")
+    listed = site.run("events", "--from", "2020-01-01T00:00:00Z", check=False).stdout
+    assert told and all(json.loads(line)["id"] in listed for line in told.splitlines())
