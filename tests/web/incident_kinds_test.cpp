@@ -2,9 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "estimation/state_estimator.hpp"
 #include "estimation/trial.hpp"
 #include "gateway/delivery.hpp"
+#include "grid/power_flow.hpp"
 #include "site/small_site.hpp"
 #include "web/incidents.hpp"
 
@@ -41,6 +44,47 @@ TEST(IncidentKinds, FailingEquipmentIsNoAttack) {
 TEST(IncidentKinds, ForgeryInOnePlaceOrAllOverIsALikelyAttack) {
   for (const char* scenario : {"replay", "blame", "scrambled"})
     EXPECT_TRUE(kinds_in(scenario).contains("likely attack")) << scenario;
+}
+
+// Estimators start anew while stations come and go and the grid swings. A line whose flow comes to nothing
+// reads as an open one does, so that one may be in doubt.
+TEST(IncidentKinds, NoneNamesALoadedLineThroughRestartsAndLostLinks) {
+  constexpr double idle_max_pu = 0.02;
+  const site::SitePtr site = with_history(small_site());
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const grid::ModelPtr model = trial_model(grid::generate_network(200, seed), seed);
+    const simulation::World world(
+        model,
+        simulation::parse_scenario("[[event]]\nwhat='swing'\ndegrees=2\nhz=0.4\n[[event]]\nwhat='loads'\n"
+                                   "[[event]]\nwhat='flap'\nstations='20%'\nperiod_s=1\ndown_s=0.5",
+                                   "test"),
+        {.seed = seed, .start = trial_start});
+    std::mt19937_64 dice(seed);
+    std::array<std::optional<estimation::StateEstimator>, 5> estimators;
+    Incidents incidents;
+    std::set<std::string> idle;
+    for (Slot slot = trial_start; slot < trial_start + 180; slot += 6) {
+      const simulation::Snapshot snapshot = take_snapshot(world, slot);
+      for (grid::BranchIndex index = 0; index < std::ssize(model->network.branches); ++index) {
+        const grid::Branch& branch = model->network.branches[index];
+        const auto is_idle = [&](grid::End end) {
+          return std::abs(current_into(branch, end, snapshot.voltages_pu)) < idle_max_pu;
+        };
+        if (is_idle(grid::End::from) || is_idle(grid::End::to))
+          idle.insert(estimation::name_of(*model, {estimation::Subject::branch, index}).channel);
+      }
+      auto& estimator = estimators.at(dice() % estimators.size());
+      if (!estimator || dice() % 4 == 0) estimator.emplace(model, estimation::EstimatorOptions{});
+      wire::EstimateRecord record = wire::pack_state(estimator->estimate(snapshot.readings));
+      record.slot = slot;
+      incidents.observe(gateway::make_delivery(record, {}, *model, *site), model);
+      for (const Json& incident : incidents.describe(*site)) {
+        for (const std::string name : incident["others"])
+          EXPECT_TRUE(name.find('/') == std::string::npos || idle.contains(name))
+              << "seed " << seed << ": " << incident.dump();
+      }
+    }
+  }
 }
 
 }  // namespace

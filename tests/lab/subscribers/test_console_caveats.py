@@ -93,3 +93,16 @@ def test_an_events_caveats_and_the_blind_spots_are_shown(lab):
     amend_answers(browser, "/events", blind_spots=[spot])
     browser.wait_text("#condition", "no alarms, with blind spots")
     assert "No islands." in browser.text("#events")
+
+
+def test_a_long_banner_fits_a_narrow_screen(lab):
+    site = running(lab)
+    browser = open_console(lab, site)
+    amend_answers(browser, "/events", events=[SWING], complete=False, doubts=["some are lost"])
+    browser.wait_text("#condition", "oscillation, other alarms unknown")
+    for width in 1024, 390:
+        screen = {"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": False}
+        browser.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+        edges = browser.run("return [...document.querySelectorAll('.banner > *')]"
+                            ".map((one) => one.getBoundingClientRect().right)")
+        assert max(edges) <= width
