@@ -50,7 +50,8 @@ int squeeze_and_relieve() {
   log::configure("test", log::Level::silent);
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(seed);
-    Cluster cluster(seed, {.frames_per_second = 60, .solve_time = 12ms});
+    // An unchained key would get its tables in the very second that sets the squeeze.
+    Cluster cluster(seed, {.frames_per_second = 60, .solve_time = 12ms, .always_chains = true});
     Processor processor(cluster.world);
     EXPECT_TRUE(cluster.await_ready(10s));
     for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->processor = &processor;

@@ -110,8 +110,10 @@ Cluster::Cluster(std::uint64_t seed, const Layout& its_layout)
   for (const site::NodeSpec& node : site->nodes) hosts_[node.role].push_back(&add_machine(node));
   for (const grid::Station& station : site->model_at(0)->stations) {
     if (!station.address.empty()) continue;
-    SimulatedHost& host = world.add({Role::station, station.id}, [this](SimulatedHost& self) {
-      return std::make_unique<SimulatedStation>(self, site, audit);
+    SimulatedHost& host = world.add({Role::station, station.id}, [this, seed](SimulatedHost& self) {
+      auto made = std::make_unique<SimulatedStation>(self, site, audit);
+      if (seed % 2 == 0 && !layout.always_chains) made->chain = SimulatedStation::Chain::none;
+      return made;
     });
     host.lag = world.random().between(0us, layout.wait - layout.between_zones - 2ms);
     hosts_[Role::station].push_back(&host);

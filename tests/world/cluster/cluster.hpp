@@ -22,7 +22,8 @@ struct Layout {
   site::Release release = site::Release::current;
   int cells = 1;   // Equal arcs of the ring. With its halo each lacks some stations if it has over 12.
   int groups = 0;  // Each has `stores` stores, and if there are several, a gateway.
-  bool substations = false;  // The last switch is open, and between two buses.
+  bool always_chains = false;  // Otherwise stations chain their signatures only on odd seeds.
+  bool substations = false;    // The last switch is open, and between two buses.
   // For plain devices. A station that is given an address has no machine of its own.
   std::function<void(grid::Model&)> edit_model;
   std::function<concentrator::Surroundings(SimulatedHost&)> surround;

@@ -123,6 +123,16 @@ void CellFeeds::tell_lead(std::vector<Duration> leads) {
 }
 
 void CellFeeds::send_due(Instant now, Slot complete_through, Flush flush) {
+  // A station that moves to another concentrator leaves its next frame's predecessor here.
+  const Slot first = std::max(std::exchange(released_through_, complete_through),
+                              complete_through - site_->settings.rate.slots_in(wire::feed_late_max)) +
+                     1;
+  for (Slot slot = first; slot <= complete_through; ++slot) {
+    for (auto& [station, known] : predecessors_) {
+      const Bytes records = known.release(slot);
+      for (Reader reader(records); !reader.done();) add(now, wire::read_frame_record(reader), true);
+    }
+  }
   for (auto& [cell, feed] : feeds_) feed.send_due(now, complete_through, flush);
 }
 

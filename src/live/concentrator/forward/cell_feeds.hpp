@@ -54,6 +54,7 @@ class CellFeeds {
   std::vector<std::uint16_t> route_of_;  // By station id.
   std::map<StationId, frames::ConfigurationPtr> latest_configurations_;
   std::map<StationId, Predecessors> predecessors_;
+  Slot released_through_ = 0;
 };
 
 }  // namespace meridian::concentrator

@@ -13,7 +13,7 @@ class Predecessors {
   // Both return the plain records that are now due to the estimators, each under the slot that it precedes.
   // This one is for any frame,
   Bytes offer(frames::FrameShape shape, wire::FrameRecord record);
-  // and this one says that a slot's own frame has gone to them.
+  // and this one says that a slot's own frame has gone to them, or that it may have taken another path.
   Bytes release(Slot slot);
 
  private:
