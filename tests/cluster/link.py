@@ -32,7 +32,7 @@ class Link:
         self._socket = context.wrap_socket(plain, server_hostname=host)
         self._input = self._socket.makefile("rb")
         if join:
-            self.send(JOIN, struct.pack("<I", 5))
+            self.send(JOIN, struct.pack("<I", 6))
 
     def __enter__(self) -> Link:
         return self

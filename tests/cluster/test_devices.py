@@ -301,7 +301,7 @@ def test_the_agent_signs_and_outlasts_an_outage_and_its_own_death(make_site: Mak
 
 def test_one_agent_serves_several_stations_in_shared_packets(make_site: MakeSite, make_device: MakeDevice,
                                                              tmp_path: Path) -> None:
-    device = make_device(60, [1, 2, 77, 99])
+    device = make_device(60, [1, 2, 77, 99], noisy=True)
     cluster = make_site({1: {"signed": "yes"}, 2: {}, 3: {"signed": "mac"}})
     cluster.up()
     cluster.wait_ready()
@@ -368,7 +368,7 @@ def test_a_real_device_needs_its_buss_base_voltage(make_site: MakeSite, tmp_path
 
 
 def test_an_agent_whose_disk_takes_no_writes_goes_on(make_site: MakeSite, make_device: MakeDevice) -> None:
-    device = make_device(60, [1])
+    device = make_device(60, [1], noisy=True)
     cluster = make_site({1: {"signed": "yes"}})
     cluster.up()
     # It keeps Python's deafness to SIGXFSZ, so a write past the file size limit fails as on a full disk.

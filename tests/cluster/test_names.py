@@ -184,7 +184,7 @@ def test_inside_agent(hosts, machines, make_site, make_device):  # noqa: F811
 @inside
 def test_inside_reload(hosts, make_site, make_device):  # noqa: F811
     hosts.write_text("127.0.0.1 localhost listed.test\n")
-    device, cluster = make_device(1, [1]), make_site({1: {"signed": "yes"}})
+    device, cluster = make_device(1, [1], noisy=True), make_site({1: {"signed": "yes"}})
     cluster.up()
     agent = cluster.spawn("agent", 1, device.address.replace("127.0.0.1", "listed.test"))
     watch = cluster.watch("--buses", "all")

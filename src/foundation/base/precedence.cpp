@@ -190,7 +190,8 @@ void set_precedence(Precedence precedence) {
   threads.precedences[gettid()] = precedence;
   if (precedence == Precedence::background) {
     // The disk's idle class has no floor.
-    syscall(SYS_ioprio_set, ioprio_of_thread, 0, ioprio_best_effort << ioprio_class_shift | ioprio_last_level);
+    syscall(SYS_ioprio_set, ioprio_of_thread, 0,
+            ioprio_best_effort << ioprio_class_shift | ioprio_last_level);
     if (!std::exchange(threads.has_background, true)) std::thread(ration_background).detach();
   }
   threads.apply(gettid(), precedence);

@@ -40,9 +40,8 @@ class History {
     return to.index - from.index <= std::min(std::max<Slot>(2, stride_) * (&to - &from), followed_stride_max);
   }
   [[nodiscard]] bool follows_angles() const { return stride_ <= followed_stride_max; }
-  [[nodiscard]] double ticks_per_second() const {
-    return ticks_per_second_;
-  }                                                       // While no estimate is skipped.
+  // While no estimate is skipped.
+  [[nodiscard]] double ticks_per_second() const { return ticks_per_second_; }
   [[nodiscard]] Instant began() const { return began_; }  // When it last had no past.
 
  private:

@@ -321,6 +321,21 @@ def test_a_line_is_not_kept_open_by_the_terminals_that_its_export_disconnected(l
     promise(not flow.get("open") or flow["status"] == "contested", flow)
 
 
+def test_a_setting_from_before_the_upgrade_overrules_scada(lab):
+    site = lab.wired(mesh())
+    site.config.write_text(site.config.read_text().replace("format = 6", "format = 3"))
+    site.start(*site.nodes)
+    wait_for(lambda: all(node["detail"]["site"]["current"] for node in site.status()["nodes"]), "links")
+    site.run("switch", 4, 5, "open")
+    site.run("upgrade")
+    site.wait_ready()
+    api = scada_api(site)
+    report(api, line(4, 5, True), line(4, 7, False))
+    wait_for(lambda: any(one["name"] == "4-7/1" for one in open_points(api)), "the reports to take effect")
+    point = next(one for one in topology(api, all="true")["points"] if one["name"] == "4-5/1")
+    promise(not point["closed"], point)
+
+
 def test_the_operators_tap_is_among_the_points_that_differ(lab):
     site = lab.simulated().begin()
     tap = site.feed.next(lambda one: one.get("taps"))["taps"][0]
