@@ -521,10 +521,15 @@ TEST_F(History, SaysThatItLacksLateCorrectionsThatHadJustBegunToWait) {
   expect_whole(from_, from_ + 60);
 }
 
-TEST_F(History, KeepsOnDiskWhatDoesNotFitInMemory) {
+TEST_F(History, KeepsOnDiskWhatDoesNotFitInMemoryThoughEachCrashesInTurn) {
   start();
   all(Role::store, &SimulatedHost::kill);
   run_for(80s);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) {
+    replica->cut_power();
+    replica->start();
+    run_for(5s);
+  }
   const Slot until = cluster_->present();
   recover(20s);
   expect_whole(from_, until);

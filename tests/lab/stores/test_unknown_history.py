@@ -4,9 +4,10 @@ import os
 import shutil
 import time
 
+import pytest
 from asking import running
-from harness import end, wait_for
-from lab import estimates, following, promise, soon, time_of
+from harness import BINARY, end, wait_for
+from lab import built, estimates, following, promise, soon, time_of
 
 
 def hides(site, published):
@@ -73,12 +74,16 @@ def test_an_old_disk_hides_no_loss_though_its_estimator_starts_twice(lab):
     promise(not soon(lambda: hides(site, published), 25), "history lacks them, and exits with 0")
 
 
-def test_history_is_whole_across_an_orderly_stop_of_the_whole_site(lab):
+@pytest.mark.parametrize("was_released", [False, True])
+def test_history_is_whole_across_an_orderly_stop_of_the_whole_site(lab, monkeypatch, was_released):
+    if was_released:
+        monkeypatch.setattr("harness.BINARY", built("released/0.5.0/build/meridian"))
     site = running(lab)
     published = wait_for(lambda: estimates(following(site.feed, 1)), "estimates")
     for name in site.nodes:
         end(site.running[name])
     time.sleep(6)  # Past the estimators' last horizons.
+    monkeypatch.setattr("harness.BINARY", BINARY)
     site.start(*site.nodes)
     site.wait_ready()
     done = site.query("history", time_of(published[0]) - 60, time.time())

@@ -111,7 +111,7 @@ bool Saver::on_message(Instant now, node::Peer from, ByteView message) {
     look_back();
     past_lives_.answer(from, decode<AskPast>(message), unsaved());
   } else if (kind == ToldPast::kind) {
-    for (const Key key : past_lives_.on_answer(from, decode<ToldPast>(message))) inherit(key);
+    inherit(past_lives_.on_answer(from, decode<ToldPast>(message)));
     give_account();
   } else if (from.role == Role::store && kind == archive::Accounted::kind) {
     past_lives_.on_accounted(from, decode<archive::Accounted>(message));
@@ -285,12 +285,18 @@ void Saver::look_back() {
     host_.send(gateway, agreement::AskReleased{member_.fence().first_floor()});
 }
 
-// Another replica has yet to save it, and most likely is about to.
-void Saver::inherit(Key key) {
-  if (waiting_.contains(subject_of(key)) || waiting_.contains(gap_of(key))) return;
-  keep_gap(gap_of(key));
-  if (const auto kept = waiting_.find(gap_of(key)); kept != waiting_.end())
-    kept->second.due_at = member_.watch().steady() + overdue_after;
+// Other replicas have yet to save these, and most likely are about to.
+void Saver::inherit(const std::vector<Key>& versions) {
+  if (versions.empty()) return;
+  std::set<Subject> parked;
+  for (const auto& [name, sheet] : spool_.parked()) parked.insert(sheet->subjects.begin(), sheet->subjects.end());
+  const auto holds = [&](const Subject& subject) { return waiting_.contains(subject) || parked.contains(subject); };
+  for (const Key key : versions) {
+    if (holds(subject_of(key)) || holds(gap_of(key))) continue;
+    keep_gap(gap_of(key));
+    if (const auto kept = waiting_.find(gap_of(key)); kept != waiting_.end())
+      kept->second.due_at = member_.watch().steady() + overdue_after;
+  }
 }
 
 // A gateway has no other way to write to history.
@@ -325,13 +331,18 @@ void Saver::note_undecided_votes() {
 }
 
 PastLives::Unsaved Saver::unsaved() const {
-  PastLives::Unsaved unsaved{member_.voter().undecided_votes(), spool_.parked_slots()};
-  for (const auto& [subject, waiting] : waiting_) {
+  PastLives::Unsaved unsaved{member_.voter().undecided_votes(), {}};
+  const auto add = [&](const Subject& subject) {
     if (!subject.is_gap || is_gap_of_a_vote(subject)) {
       unsaved.versions.push_back({subject.slot, subject.version});
     } else {
       unsaved.unlisted.add({subject.slot, subject.until});
     }
+  };
+  for (const auto& [subject, waiting] : waiting_) add(subject);
+  for (const auto& [name, sheet] : spool_.parked()) {
+    std::ranges::for_each(sheet->subjects, add);
+    if (sheet->subjects.empty()) unsaved.unlisted.add(sheet->slots);
   }
   return unsaved;
 }

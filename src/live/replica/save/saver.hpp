@@ -60,7 +60,7 @@ class Saver {
   [[nodiscard]] Duration turn_to_step_in(Slot slot) const;
 
   void look_back();
-  void inherit(agreement::Key key);
+  void inherit(const std::vector<agreement::Key>& versions);
   void on_released(const agreement::Fetched& released);
   void note_undecided_votes();
   [[nodiscard]] PastLives::Unsaved unsaved() const;

@@ -19,6 +19,8 @@ constexpr std::size_t unwritten_bytes_max = 64 << 20;  // While the disk hangs.
 // The ledger and the site's changes need room too, and on a trial site so do the stores.
 constexpr std::uint64_t bytes_max = std::uint64_t{16} << 30;
 constexpr std::uint64_t free_space_divisor = 4;
+// Another replica that has crashed asks which versions of its last seconds are unsaved.
+constexpr Duration subjects_kept_for = 40s;
 constexpr Duration between_covers = 1s;
 constexpr Duration covers_pause_per_sheet = 1ms;  // The list grows for as long as the stores are away.
 constexpr Duration pause_after_failed_read = 5s;
@@ -27,6 +29,22 @@ void count_in(Spool::Sheet& sheet, const Subject& subject) {
   sheet.slots = {sheet.entries == 0 ? subject.slot : std::min(sheet.slots.from, subject.slot),
                  sheet.entries == 0 ? subject.until : std::max(sheet.slots.until, subject.until)};
   ++sheet.entries;
+  sheet.subjects.push_back(subject);
+}
+
+void count_afresh(Spool::Sheet& sheet, const std::vector<Spool::Entry>& entries) {
+  sheet.entries = 0;
+  sheet.subjects.clear();
+  for (const Spool::Entry& entry : entries) count_in(sheet, entry.subject);
+}
+
+std::vector<Spool::Entry> read_entries(Disk& disk, const std::string& name) {
+  std::vector<Spool::Entry> found;
+  for_each_sealed(disk, name, [&](Reader& fields) {
+    const auto subject = fields.read<Subject>();
+    found.push_back({subject, std::make_shared<const Bytes>(fields.read<Bytes>()), fields.read<double>()});
+  });
+  return found;
 }
 
 CoversFile::Sheet listing_of(const Spool::Sheet& sheet) { return {sheet.name, sheet.entries, sheet.slots}; }
@@ -47,6 +65,8 @@ std::map<std::string, Spool::Sheet> find_sheets(Disk& disk, const CoversFile& co
   } catch (const DiskError& error) {
     log::warn("can't look for unsaved estimates: {}", error.what());
   }
+  Slot newest = 0;
+  for (const auto& [name, sheet] : sheets) newest = std::max(newest, sheet.slots.until);
   for (auto& [name, sheet] : sheets) {
     sheet.synced = true;
     try {
@@ -54,6 +74,9 @@ std::map<std::string, Spool::Sheet> find_sheets(Disk& disk, const CoversFile& co
       if (!file) continue;
       sheet.bytes = file->size();
       file->sync();  // A process that was killed may have left it in the cache.
+      if (sheet.slots.until < newest - rate.slots_in(subjects_kept_for)) continue;
+      if (const auto entries = read_entries(disk, name); entries.size() >= sheet.entries)
+        count_afresh(sheet, entries);
     } catch (const DiskError& error) {
       log::warn("{}", error.what());
       sheet.whole = sheet.entries > 0;  // One that is listed was synced before.
@@ -217,6 +240,10 @@ Spool::SheetPtr Spool::park() {
     if (!sheet->is_safe() || sheet->needed == 0) continue;
     const SheetPtr parked = parked_[name] = sheet;
     active_.erase(parked->name);
+    for (const auto& [its_name, older] : parked_) {
+      if (older->slots.until < parked->slots.until - rate_.slots_in(subjects_kept_for))
+        older->subjects = std::vector<Subject>();
+    }
     return parked;
   }
   return nullptr;
@@ -239,13 +266,7 @@ void Spool::load_oldest() {
   worker_.submit(
       [&disk = host_.disk(), name = sheet->name, entries] {
         try {
-          std::vector<Entry> found;
-          for_each_sealed(disk, name, [&](Reader& fields) {
-            const auto subject = fields.read<Subject>();
-            found.push_back(
-                {subject, std::make_shared<const Bytes>(fields.read<Bytes>()), fields.read<double>()});
-          });
-          *entries = std::move(found);
+          *entries = read_entries(disk, name);
         } catch (const DiskError& error) {
           log::warn("can't read unsaved estimates: {}", error.what());
         }
@@ -257,8 +278,7 @@ void Spool::load_oldest() {
         parked_.erase(sheet->name);
         active_[sheet->name] = sheet;
         if ((*entries)->size() < sheet->entries) events_.on_lost(sheet->slots);
-        sheet->entries = 0;
-        for (const Entry& entry : **entries) count_in(*sheet, entry.subject);
+        count_afresh(*sheet, **entries);
         events_.on_loaded(sheet, **entries);
       });
 }

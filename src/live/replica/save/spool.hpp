@@ -42,6 +42,7 @@ class Spool {
     std::optional<Duration> sync_at{};  // Once it is closed.
     bool synced = false;                // Since it was closed.
     Duration read_again_at{};           // After a failure to, by steady time.
+    std::vector<Subject> subjects{};    // Of all its entries, or of none if it is old and parked.
 
     [[nodiscard]] bool is_safe() const { return whole && synced; }
   };
@@ -64,6 +65,7 @@ class Spool {
   SheetPtr park();
   void load_oldest();  // If one is parked, and none is being loaded.
   [[nodiscard]] archive::SlotSet parked_slots() const;
+  [[nodiscard]] const std::map<std::string, SheetPtr>& parked() const { return parked_; }
 
   // It lists the safe sheets in the file, and keeps them until a later one doesn't.
   [[nodiscard]] bool are_covers_due() const { return host_.steady_time() >= covers_due_at_; }
