@@ -26,6 +26,8 @@ One remedy would be for a seat to sync before each late vote, which puts a disk 
 
 The first argument for that asked only three peers, and was wrong. The fourth may be a proposer whose message is still on its way, so that a peer votes after it has answered. Asking all four, and requiring that all have heard the same five boot ids, closes that. With an estimator down there is no inheritance, but then two more crashes are three faults.
 
+The seeded storms missed one thing, which a run on real processes showed as 15 s of unknown history. With the stores away for long, the newest estimates wait only on disk, and a peer named just those in its memory. It now keeps the names of its last 40 s, and reads those files at a start. The table's figures are from before that, and before accounts became fewer.
+
 ## An orderly outage of all five
 
 Only two of these three can hold:

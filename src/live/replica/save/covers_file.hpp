@@ -6,6 +6,14 @@
 
 namespace meridian::estimator {
 
+struct OrderlyStop {
+  std::uint64_t boot = 0;
+  Slot horizon = 0;                           // That life voted on no later slot.
+  Slot claimed = 0;                           // The highest horizon that anyone can have heard from it.
+  std::vector<agreement::LastVotes> votes{};  // Of the last few lives, back to one that had no such stop.
+  MERIDIAN_FIELDS(boot, horizon, claimed, votes)
+};
+
 // The file `covers`: what a life leaves to the next. All of it stays true however old the file is, except
 // that the stop may not be the last.
 struct CoversFile {
@@ -16,18 +24,10 @@ struct CoversFile {
     archive::SlotSpan slots;
     MERIDIAN_FIELDS(name, entries, slots)
   };
-  // In good order.
-  struct Stop {
-    std::uint64_t boot = 0;
-    Slot horizon = 0;                           // That life voted on no later slot.
-    Slot claimed = 0;                           // The highest horizon that anyone can have heard from it.
-    std::vector<agreement::LastVotes> votes{};  // Of the last few lives, back to one that had no such stop.
-    MERIDIAN_FIELDS(boot, horizon, claimed, votes)
-  };
 
   archive::Cover::Spans cover;  // Whatever this seat has helped to decide there is saved, or in `sheets`.
   std::vector<Sheet> sheets{};
-  std::optional<Stop> stop{};
+  std::optional<OrderlyStop> stop{};
   std::vector<Slot> horizons_heard{};  // The last from each seat.
   MERIDIAN_FIELDS(cover, sheets, stop, horizons_heard)
 };

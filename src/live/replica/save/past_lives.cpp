@@ -222,7 +222,7 @@ CoversFile PastLives::file_at_stop(agreement::LastVotes votes) {
   follow_fence();
   const agreement::Fence& fence = member_.fence();
   if (!fence.settled()) return file({});
-  CoversFile::Stop stop{boot_, fence.horizon(), std::max(fence.horizon(), fence.claim().horizon)};
+  OrderlyStop stop{boot_, fence.horizon(), std::max(fence.horizon(), fence.claim().horizon)};
   if (stop_) stop.votes = stop_->votes;
   if (stop.votes.size() >= closed_lives_max) stop.votes.erase(stop.votes.begin());
   stop.votes.push_back(std::move(votes));

@@ -91,7 +91,7 @@ class PastLives {
 
   // From the disk.
   archive::Cover::Spans stored_cover_;
-  std::optional<CoversFile::Stop> stop_;
+  std::optional<OrderlyStop> stop_;
   std::vector<Slot> stored_horizons_;
 
   archive::Cover own_;
