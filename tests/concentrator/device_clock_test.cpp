@@ -3,6 +3,7 @@
 #include "archive/messages.hpp"
 #include "concentrator/region.hpp"
 #include "concentrator/timing/verdict.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -534,6 +535,22 @@ TEST(DeviceClock, FramesWithNoTimingAreNotBlamedForALinkThatStallsBeforeItsFirst
   trial.world.run_for(8s);
   trial.judged.erase(TimeQuality::late);
   trial.expect_true_verdicts();
+}
+
+TEST(DeviceClock, DISABLED_FramesWithNoTimingAreNotBlamedForALinkThatStallsAfterASilence) {
+  Trial trial(false, 3);
+  trial.station(1).datagrams_blocked = true;
+  trial.world.run_for(5s);
+  trial.station(1).measuring = false;
+  trial.world.run_for(20s);
+  trial.cut_uplink();
+  trial.station(1).measuring = true;
+  trial.world.run_for(14s);
+  trial.world.mend_all();
+  trial.world.run_for(8s);
+  trial.expect_all_acknowledged(1);
+  PROMISE();
+  EXPECT_EQ(trial.marked.size(), 0U);
 }
 
 TEST(DeviceClock, OneWithNoTimingThatStoodStillIsMarked) {
