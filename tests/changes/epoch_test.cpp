@@ -25,10 +25,11 @@ class Epoch : public ::testing::Test {
 
   const std::uint64_t first_ = std::uint64_t{7} << 32;
   const Identity ana_{Role::operator_, "ana", "ANA"};
-  const ChangePtr grants_ = change_by(
-      Role::administrator, 1,
-      {NoteCertificate{ana_, test_time + 1h}, GrantToken{"board", Role::viewer, sha256(as_bytes("board's"))}});
-  const ChangePtr removals_ = change_by(Role::administrator, 2, {RevokeCertificate{ana_}, RevokeToken{"board"}});
+  const ChangePtr grants_ = change_by(Role::administrator, 1,
+                                      {NoteCertificate{ana_, test_time + 1h},
+                                       GrantToken{"board", Role::viewer, sha256(as_bytes("board's"))}});
+  const ChangePtr removals_ =
+      change_by(Role::administrator, 2, {RevokeCertificate{ana_}, RevokeToken{"board"}});
 };
 
 TEST_F(Epoch, SuspendsUsersUntilTheyAreReadmittedAndNoRepeatedRemovalIsUndone) {

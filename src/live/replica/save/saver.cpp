@@ -289,8 +289,11 @@ void Saver::look_back() {
 void Saver::inherit(const std::vector<Key>& versions) {
   if (versions.empty()) return;
   std::set<Subject> parked;
-  for (const auto& [name, sheet] : spool_.parked()) parked.insert(sheet->subjects.begin(), sheet->subjects.end());
-  const auto holds = [&](const Subject& subject) { return waiting_.contains(subject) || parked.contains(subject); };
+  for (const auto& [name, sheet] : spool_.parked())
+    parked.insert(sheet->subjects.begin(), sheet->subjects.end());
+  const auto holds = [&](const Subject& subject) {
+    return waiting_.contains(subject) || parked.contains(subject);
+  };
   for (const Key key : versions) {
     if (holds(subject_of(key)) || holds(gap_of(key))) continue;
     keep_gap(gap_of(key));
