@@ -114,6 +114,7 @@ void SimulatedDevice::describe() {
 void SimulatedDevice::send_frame(Slot slot) {
   world_.at(rate_.time_of(slot + 1) + 3ms, [this, slot] { send_frame(slot + 1); });
   std::vector<c37118::PmuData> data;
+  data.reserve(configuration.pmus.size());
   for (const c37118::Pmu& pmu : configuration.pmus) {
     data.push_back(
         {.status = world_.now() < announces_until ? c37118::status::configuration_changing : std::uint16_t{0},
