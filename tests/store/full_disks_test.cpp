@@ -1,6 +1,8 @@
 // Any sequence of full disks recovers once retention is shortened, and until then drops nothing that it has
 // acknowledged.
 
+#include "archive/quorum.hpp"
+#include "store/receipts/audit.hpp"
 #include "store/summarized_past.hpp"
 
 namespace meridian::testing {
@@ -75,6 +77,30 @@ TEST(FullDisks, RecoverOnceRetentionIsShortenedAndDropNothingUntilThen) {
   for (std::uint64_t seed = 1; seed <= seed_count(2); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     fill_and_shorten(seed);
+  }
+}
+
+// Three stores have a saved frame, and each has another that reached no other store before the disks filled.
+TEST(FullDisks, NeedNoRepairToSettleAReceiptOnceAllFiveHaveCounted) {
+  const auto site = std::make_shared<const site::Site>(sample_site(Rig::station_count));
+  constexpr archive::Window window = 100;
+  constexpr StationId station = 3;
+  const std::size_t shard = site->shard_of(station);
+  const std::vector<NodeId>& members = site->shards[shard].stores;
+  for (const std::size_t counted : {4, 5}) {
+    store::Audit audit{site, {window, window + 1}};
+    audit.shards.resize(site->shards.size());
+    audit.shards[shard].is_own = true;
+    for (std::size_t place = 0; place < counted; ++place) {
+      audit.shards[shard].sure.push_back(members[place]);
+      archive::Receipts& reply = audit.replies[members[place]];
+      archive::SlotCounts counts{};
+      counts[0] = counts[1 + place] = 1;
+      if (place < archive::copies) reply.held.push_back({window, {archive::CountedBlock::of(station, 1 + place, counts)}});
+    }
+    world::World world(1);
+    world::SimulatedDisk disk(world, world.random());
+    EXPECT_EQ(audit.conclude(disk).settled[shard].contains(window), counted == members.size());
   }
 }
 

@@ -56,6 +56,16 @@ struct BlockReports {
              return adds_nothing(store) || archive::includes(receipt.counts(), held.at(store)->counts());
            });
   }
+
+  // Once all members have caught up, every saved item is on three of them. So a slot that fewer have was never
+  // saved, and no repair need be awaited, for which full stores may have no room.
+  [[nodiscard]] bool lacks_only_unsaved_slots() const {
+    const SlotCounts listed = receipt.counts();
+    return std::ranges::all_of(held, [&](const auto& one) {
+      return std::ranges::equal(one.second->counts(), listed,
+                                [](auto count, auto in_receipt) { return count <= in_receipt || in_receipt == 0; });
+    });
+  }
 };
 
 using WindowReports = std::map<archive::Stream, BlockReports>;
@@ -122,7 +132,8 @@ Audit::Outcome Audit::conclude(Disk& disk) const {
       const std::size_t shard = archive::shard_of({window, stream}, *site);
       std::vector<NodeId> stores = shards[shard].sure;
       std::erase_if(stores, [&](NodeId store) { return !counted[store].contains(window); });
-      if (!block.lists_all_of(stores, *site)) outcome.settled[shard].remove({window, window + 1});
+      const bool has_counted_all = stores.size() == site->shards[shard].stores.size();
+      if (!block.lists_all_of(stores, *site) && !(has_counted_all && block.lacks_only_unsaved_slots())) outcome.settled[shard].remove({window, window + 1});
       if (!block.receipt.runs.empty()) after.push_back(std::move(block.receipt));
     }
     if (after.empty()) continue;
