@@ -3,6 +3,7 @@
 #include "archive/receipts/messages.hpp"
 #include "store/receipts/receipt_files.hpp"
 #include "store/rig.hpp"
+#include "support/files.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -344,6 +345,24 @@ TEST(Receipts, AreMadeOfAnOldArchiveAtItsUpgrade) {
   rig.start_all();
   const std::set<std::string> doubts = rig.doubts({0, rig.first_slot - 1000});
   EXPECT_TRUE(doubts.size() == 1 && has_doubt(doubts, Completeness::missing));
+}
+
+TEST(Receipts, MakeNothingWholeThatWasLostBeforeTheUpgrade) {
+  for (const std::size_t emptied : {2, 3}) {
+    const ScratchFolder folder;
+    site::Site site = sample_site(Rig::station_count);
+    site.release = site::Release::v0_3;
+    site.folder = folder.path();
+    Rig rig(1, site);
+    rig.shelve_past(3);
+    rig.stop_as_release_0_3();
+    for (const auto& marker : std::filesystem::directory_iterator(folder.path())) std::filesystem::remove(marker);
+    std::ranges::for_each(std::span(rig.stores).first(emptied), Rig::destroy);
+    std::ranges::for_each(rig.stores, &SimulatedHost::start);
+    ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("receipts_done"));
+    const std::set<std::string> doubts = rig.read_all().completeness.doubts;
+    EXPECT_TRUE(emptied == 3 ? has_doubt(doubts, Completeness::unknown_frames) : doubts.empty()) << emptied;
+  }
 }
 
 TEST(Receipts, AreRefusedToAProgramOfAnEarlierRelease) {

@@ -81,7 +81,7 @@ archive::ArchiveReader Cluster::reader() {
           }};
 }
 
-void Cluster::expect_archive_whole(Slot estimates_from) {
+void Cluster::expect_archive_whole(Slot estimates_from, bool may_have_had_a_break) {
   const std::set<Audit::FrameKey> acknowledged = audit.acknowledged;
   const Slot estimates_until = site->settings.rate.nearest(world.now() - 1s);
   std::set<agreement::Key> unread;
@@ -114,7 +114,7 @@ void Cluster::expect_archive_whole(Slot estimates_from) {
                     audit.name_of(key.second), copies[key]);
     break;
   }
-  for (const std::string& doubt : testing::but_for_breaks(reader, frames.doubts))
+  for (const std::string& doubt : may_have_had_a_break ? testing::but_for_breaks(reader, frames.doubts) : frames.doubts)
     audit.violation("progress: a read is in doubt: {}", doubt);
 
   std::map<agreement::Key, int> cells_read;

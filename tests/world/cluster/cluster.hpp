@@ -75,8 +75,8 @@ class Cluster {
   void expect_no_skips(std::size_t gateway, Slot from, const std::set<StationId>& excused = {});
   // Reads the archive as `export` does: every acknowledged frame once, nothing else but what was sent, and
   // no estimate unlike the one delivered. Every delivered estimate too, but before `estimates_from` a read
-  // may instead say that it is incomplete.
-  void expect_archive_whole(Slot estimates_from);
+  // may instead say that it is incomplete. So may one of frames, if three stores may have crashed together.
+  void expect_archive_whole(Slot estimates_from, bool may_have_had_a_break = false);
 
   Layout layout;
   site::SitePtr site;

@@ -69,6 +69,7 @@ class Storm {
   // A machine has one fault at a time, so that undoing one never undoes another.
   void keep_for_a_while(SimulatedHost* host, Fault fault) {
     tell_(fault.description);
+    if (host != nullptr && host->peer().role == Role::store && !host->running()) stopped_stores_.insert(host);
     const int number = ++faults_so_far_;
     lasting_[number] = {host, std::move(fault)};
     world_.after(random_.between(1ms, random_.pick<Duration>({100ms, 2s, 8s})),
@@ -235,7 +236,7 @@ class Storm {
     const Slot calm = cluster_.present();
     world_.run_for(1500ms);
     cluster_.expect_no_skips(0, calm);
-    cluster_.expect_archive_whole(calm);
+    cluster_.expect_archive_whole(calm, stopped_stores_.size() >= 3);
     if (!has_unseen_rot_) expect_three_copies(cluster_);
   }
 
@@ -246,6 +247,7 @@ class Storm {
 
   std::vector<std::function<void()>> blows_;
   bool warps_time_ = false;
+  std::set<const SimulatedHost*> stopped_stores_;  // At any time.
   bool has_unseen_rot_ = false;  // No store can know of it until the scrubber has come by.
   Duration warp_{};
   Duration greatest_warp_{};
