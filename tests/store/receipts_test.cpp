@@ -122,7 +122,7 @@ TEST(Receipts, ShowWithoutAReadThatSegmentsWentWhileTheStoresWereDown) {
 }
 
 TEST(Receipts, TakeNoDiskForLostAfterAStopOrAPowerCutOfTheWholeSite) {
-  for (const auto stop : {&SimulatedHost::shut_down, &SimulatedHost::kill, &SimulatedHost::cut_power}) {
+  for (const auto& [stop, is_orderly] : {std::pair{&SimulatedHost::shut_down, true}, {&SimulatedHost::kill, false}, {&SimulatedHost::cut_power, false}}) {
     ReceiptRig rig;
     for (const bool loses_two_machines : {false, true, false}) {
       rig.save_for(12s);
@@ -134,7 +134,7 @@ TEST(Receipts, TakeNoDiskForLostAfterAStopOrAPowerCutOfTheWholeSite) {
       rig.world.run_for(30s);
       std::ranges::for_each(rig.machines, ReceiptRig::start);
       rig.world.run_for(1s);
-      stop == &SimulatedHost::shut_down ? rig.expect_exactly_the_saved()
+      is_orderly ? rig.expect_exactly_the_saved()
                                         : rig.expect_exactly_the_saved_after_a_break();
     }
   }

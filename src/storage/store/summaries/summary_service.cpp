@@ -85,13 +85,16 @@ SummaryService::Job SummaryService::states(const archive::AskSummaryStates& requ
   WindowSet doubted = reads_.lost_windows();
   doubted.add(inventory_.vanished(kind_of_family(request.family)));
   auto shards = coverage_.of_shards({0, archive::window_end}, false, false);
+  for (const archive::ShardCoverage& shard : shards) doubted.add(WindowSet(shard.doubted));
   if (!request.family.is_of_estimates())
     coverage_.add_doubts_of_breaks({0, archive::first_slot_of(archive::window_end)}, shards);
   states.unbroken_from = coverage_.unbroken_from();
+  WindowSet unvouched;
   for (const archive::ShardCoverage& shard : shards) {
     states.vouches.push_back(shard.is_judged && standing_[states.vouches.size()].caught_up ? 1 : 0);
-    doubted.add(WindowSet(shard.doubted));
+    unvouched.add(WindowSet(shard.doubted));
   }
+  states.unvouched = unvouched.shared_with(asked).spans();
   const bool may_compare = std::ranges::count(states.vouches, 1) > 0;
   states.doubted = doubted.shared_with(asked).spans();
   if (!request.family.is_of_estimates()) states.restored = coverage_.statements().own().restored;
