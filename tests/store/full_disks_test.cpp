@@ -96,7 +96,8 @@ TEST(FullDisks, NeedNoRepairToSettleAReceiptOnceAllFiveHaveCounted) {
       archive::Receipts& reply = audit.replies[members[place]];
       archive::SlotCounts counts{};
       counts[0] = counts[1 + place] = 1;
-      if (place < archive::copies) reply.held.push_back({window, {archive::CountedBlock::of(station, 1 + place, counts)}});
+      if (place < archive::copies)
+        reply.held.push_back({window, {archive::CountedBlock::of(station, 1 + place, counts)}});
     }
     world::World world(1);
     world::SimulatedDisk disk(world, world.random());

@@ -122,7 +122,9 @@ TEST(Receipts, ShowWithoutAReadThatSegmentsWentWhileTheStoresWereDown) {
 }
 
 TEST(Receipts, TakeNoDiskForLostAfterAStopOrAPowerCutOfTheWholeSite) {
-  for (const auto& [stop, is_orderly] : {std::pair{&SimulatedHost::shut_down, true}, {&SimulatedHost::kill, false}, {&SimulatedHost::cut_power, false}}) {
+  for (const auto& [stop, is_orderly] : {std::pair{&SimulatedHost::shut_down, true},
+                                         {&SimulatedHost::kill, false},
+                                         {&SimulatedHost::cut_power, false}}) {
     ReceiptRig rig;
     for (const bool loses_two_machines : {false, true, false}) {
       rig.save_for(12s);
@@ -134,8 +136,7 @@ TEST(Receipts, TakeNoDiskForLostAfterAStopOrAPowerCutOfTheWholeSite) {
       rig.world.run_for(30s);
       std::ranges::for_each(rig.machines, ReceiptRig::start);
       rig.world.run_for(1s);
-      is_orderly ? rig.expect_exactly_the_saved()
-                                        : rig.expect_exactly_the_saved_after_a_break();
+      is_orderly ? rig.expect_exactly_the_saved() : rig.expect_exactly_the_saved_after_a_break();
     }
   }
 }
@@ -356,7 +357,8 @@ TEST(Receipts, MakeNothingWholeThatWasLostBeforeTheUpgrade) {
     Rig rig(1, site);
     rig.shelve_past(3);
     rig.stop_as_release_0_3();
-    for (const auto& marker : std::filesystem::directory_iterator(folder.path())) std::filesystem::remove(marker);
+    for (const auto& marker : std::filesystem::directory_iterator(folder.path()))
+      std::filesystem::remove(marker);
     std::ranges::for_each(std::span(rig.stores).first(emptied), Rig::destroy);
     std::ranges::for_each(rig.stores, &SimulatedHost::start);
     ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("receipts_done"));

@@ -23,6 +23,8 @@ HELD_S = 4  # A gateway holds a correction this long, and only then knows who ha
 UNSTORED_S = 2  # Estimates released this shortly before a total power cut may be missing from history.
 UNKNOWN_S = 20  # History may be marked as unknown from this long before most estimators stop together.
 HORIZON_S = 5  # And until this long after.
+WINDOW_SLOTS = 512
+RECEIPT_S = 12  # From the end of a window until the stores have settled its receipt.
 CORRECTED_S = 11  # A version may be voted on this long after its timestamp.
 NO_MAJORITY = "no majority of estimators reachable"
 EXPECTATIONS = {
@@ -108,6 +110,13 @@ def unknown_spans(verdict: Verdict, spans: list[range], phases: list[Phase], rat
             excused |= any(p.start - CORRECTED_S <= start <= p.end for p in faults)
             excused |= end <= phases[0].start  # A start in which one is late.
         verdict.require("history is unknown only around a fault", excused, f"{last - first} from {start:.2f}")
+
+
+def around_breaks(phases: list[Phase], rate: int) -> list[tuple[float, float]]:
+    """Where three stores have crashed together, so that a read doubts the frames that are missing."""
+    window_s = WINDOW_SLOTS / rate
+    stops = [p for p in phases if {"power cut", "no acks"} & set(p.expect)]
+    return _joined((p.start - RECEIPT_S - window_s, p.end + HORIZON_S + window_s) for p in stops)
 
 
 def may_be_unstored(phases: list[Phase], received: float) -> bool:

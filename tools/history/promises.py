@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import re
 import subprocess
 from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Callable, Collection, Iterable
 
 import numpy as np
@@ -15,6 +17,8 @@ from .frames import Table
 from .observability import Network
 from .site import iso
 from .verdict import Verdict
+
+DOUBT_OF_A_BREAK = re.compile(r"three stores stopped together .*, from (\S+) to (\S+)")
 
 Voltages = NDArray[np.complex128]
 Unpacked = tuple[list[feed.Finding], feed.Columns | None]
@@ -108,10 +112,22 @@ class Judge:
             holds &= np.allclose(a.voltage, b.voltage, rtol=0, atol=1e-6, equal_nan=True)
         self.verdict.require("P1 a version is the same in both protocols", holds, self._name(record))
 
-    def complete(self, reader: subprocess.Popen[bytes], slots: range) -> None:
-        errors = reader.communicate()[1].decode().splitlines()
-        example = f"from {iso(slots.start / self.rate)}: {errors[-1:]}"
-        self.verdict.require("P2 reads are complete once all is well", reader.returncode == 0, example)
+    def complete(
+        self, reader: subprocess.Popen[bytes], slots: range, breaks: Collection[tuple[float, float]] = ()
+    ) -> None:
+        def is_of_a_break(doubt: str) -> bool:
+            if not (found := DOUBT_OF_A_BREAK.fullmatch(doubt.strip())):
+                return False
+            first, last = (datetime.fromisoformat(time).timestamp() for time in found.groups())
+            return any(start <= first and last <= end for start, end in breaks)
+
+        errors = reader.communicate()[1].decode()
+        doubts = errors.partition("may be incomplete:")[2].strip().splitlines()
+        is_excused = reader.returncode == 3 and bool(doubts) and all(map(is_of_a_break, doubts))
+        example = f"from {iso(slots.start / self.rate)}: {errors.splitlines()[-1:]}"
+        self.verdict.require(
+            "P2 reads are complete once all is well", reader.returncode == 0 or is_excused, example
+        )
 
     def marked(self, delivered: Iterable[Record], history: list[Record], unknown: list[range]) -> None:
         kept = {(record.slot, record.version) for record in history}

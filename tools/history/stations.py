@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from . import frames
 from .parallel import over_spans
+from .phases import around_breaks
 from .promises import Judge
 from .run import Run
 from .site import Site
@@ -79,7 +80,7 @@ class FrameCheck:
             export.kill()
             raise ValueError(f"the record has stations that are not of this part: {strangers[:6]}")
         archive = frames.read_export(export.stdout or (), slots, self.site.rate)
-        judge.complete(export, slots)
+        judge.complete(export, slots, around_breaks(self.run.phases, self.site.rate))
         judge.saved(sent, archive, slots, self.run.forging_concentrator)
 
         left = sent[np.isin(sent["what"], (frames.SENT, frames.RESENT))]

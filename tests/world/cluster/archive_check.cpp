@@ -114,7 +114,8 @@ void Cluster::expect_archive_whole(Slot estimates_from, bool may_have_had_a_brea
                     audit.name_of(key.second), copies[key]);
     break;
   }
-  for (const std::string& doubt : may_have_had_a_break ? testing::but_for_breaks(reader, frames.doubts) : frames.doubts)
+  for (const std::string& doubt :
+       may_have_had_a_break ? testing::but_for_breaks(reader, frames.doubts) : frames.doubts)
     audit.violation("progress: a read is in doubt: {}", doubt);
 
   std::map<agreement::Key, int> cells_read;

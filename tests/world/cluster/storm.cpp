@@ -248,7 +248,7 @@ class Storm {
   std::vector<std::function<void()>> blows_;
   bool warps_time_ = false;
   std::set<const SimulatedHost*> stopped_stores_;  // At any time.
-  bool has_unseen_rot_ = false;  // No store can know of it until the scrubber has come by.
+  bool has_unseen_rot_ = false;                    // No store can know of it until the scrubber has come by.
   Duration warp_{};
   Duration greatest_warp_{};
   int faults_so_far_ = 0;

@@ -57,13 +57,14 @@ struct BlockReports {
            });
   }
 
-  // Once all members have caught up, every saved item is on three of them. So a slot that fewer have was never
-  // saved, and no repair need be awaited, for which full stores may have no room.
+  // Once all members have caught up, every saved item is on three of them. So a slot that fewer have was
+  // never saved, and no repair need be awaited, for which full stores may have no room.
   [[nodiscard]] bool lacks_only_unsaved_slots() const {
     const SlotCounts listed = receipt.counts();
     return std::ranges::all_of(held, [&](const auto& one) {
-      return std::ranges::equal(one.second->counts(), listed,
-                                [](auto count, auto in_receipt) { return count <= in_receipt || in_receipt == 0; });
+      return std::ranges::equal(one.second->counts(), listed, [](auto count, auto in_receipt) {
+        return count <= in_receipt || in_receipt == 0;
+      });
     });
   }
 };
@@ -133,7 +134,8 @@ Audit::Outcome Audit::conclude(Disk& disk) const {
       std::vector<NodeId> stores = shards[shard].sure;
       std::erase_if(stores, [&](NodeId store) { return !counted[store].contains(window); });
       const bool has_counted_all = stores.size() == site->shards[shard].stores.size();
-      if (!block.lists_all_of(stores, *site) && !(has_counted_all && block.lacks_only_unsaved_slots())) outcome.settled[shard].remove({window, window + 1});
+      if (!block.lists_all_of(stores, *site) && !(has_counted_all && block.lacks_only_unsaved_slots()))
+        outcome.settled[shard].remove({window, window + 1});
       if (!block.receipt.runs.empty()) after.push_back(std::move(block.receipt));
     }
     if (after.empty()) continue;
