@@ -15,6 +15,7 @@ constexpr float anchored_move_min_pu = 0.005F;  // So that noise widens no ancho
 constexpr float peak_fading_s = 5;
 constexpr float peak_share = 0.75;
 
+constexpr float first_look_s = 0.25F;
 constexpr float settling_s = 1;  // Until then, the usual voltage is the plain mean.
 constexpr float averaging_s = 60;
 // A move is believed at this rate, which is above a daily load curve's, or with this time constant if that is
@@ -138,8 +139,8 @@ void RecentMoves::widen(Instant time, const Selection& selection, std::span<BusS
     narrow_sigmas_pu_[bus] = static_cast<float>(state.sigma_pu);
     if (!widens_ || !may_cover_a_move(state.status)) continue;
     const Usual& usual = usual_[bus];
-    // While others lie, a value that has hardly been watched may have been moved as far as anyone can tell.
-    if (is_attacked_ && state.status == BusStatus::unchecked && usual.watched_s < settling_s)
+    // While others lie, a value that jumps about takes a few timestamps to show that.
+    if (is_attacked_ && state.status == BusStatus::unchecked && usual.watched_s < first_look_s)
       state.sigma_pu =
           std::max(state.sigma_pu, std::fmin(state.loose_bound_pu / alarm_sigmas, observable_sigma_max_pu));
     if (usual.watched_s == 0) continue;
