@@ -52,9 +52,11 @@ The two causes on case118 are what a first prototype's 216 remaining values show
 
 That last bus is `checked` and 0.05 pu off, with a sigma of 0.004. So fewer than two stations were accused, and it is the known limit of that status. Lifting the cap would widen well-measured buses after every real trip. The same fresh seeds gave no wrong value on case57, case300, case2383wp, or 1,500 and 2,000 generated buses.
 
+A bus with no history has no move. While two stations are accused, such a bus takes its sigma from its loose bound. The prototype did that for a second. In eight cold starts inside the storm on case2383wp, a quarter of a second left no wrong value either, and 30% of the first 1.5 s's sigmas wide in place of 54%.
+
 ## Known errors were capped
 
-The quarrels worked out how far a bus might be off, and then capped that at 0.2 pu so as not to contest it. An unseen trip of 0.49 pu broke the sigma and the loose bound. Whether a quarrel contests a bus is now a flag of its own, and its size is limited only by the largest voltage. The caps of 0.05 pu beside crowds of liars and hidden splits went too. An anchored bus's sigma now covers the distance to its circle's centre, since both solves take the lines to be sound and the circle doesn't.
+The quarrels worked out how far a bus might be off, and then capped that at 0.2 pu so as not to contest it. An unseen trip of 0.49 pu broke the sigma and the loose bound. Whether a quarrel contests a bus is now a flag of its own, and its size is limited only by the largest voltage. The caps of 0.05 pu beside crowds of liars and hidden splits went too. An anchored bus's sigma now covers the distance to its circle's centre, since both solves take the lines to be sound and the circle doesn't. At first that took effect in one step at 0.005 pu, and noise then widened some sigmas tenfold. Now only the excess over 0.005 pu counts.
 
 ## Result and cost
 

@@ -57,7 +57,7 @@ class EventGrid {
   [[nodiscard]] Truth after(const GridEvent& event) const {
     constexpr double leak_pu = 1e-9;  // Brings a bus that is cut off to nothing.
     std::vector<Eigen::Triplet<Complex>> entries;
- entries.reserve(network_.buses.size() + 4 * network_.branches.size() + 1);
+    entries.reserve(network_.buses.size() + 4 * network_.branches.size() + 1);
     for (grid::BusIndex bus = 0; bus < grounds_.size(); ++bus)
       entries.emplace_back(bus, bus, grounds_[bus] + network_.buses[bus].shunt_pu + leak_pu);
     if (event.faulted_bus >= 0)

@@ -57,8 +57,12 @@ TEST(Instruments, ErrorsThatAStationsChannelsShareRaiseNoFindings) {
 
 TEST(Instruments, DISABLED_NoDrawWithinTheStandardRaisesAFinding) {
   SKIP_WITHOUT_OUTSIDE_DATA();
-  const grid::ModelPtr model = testing::with_default_sigmas(
-      *testing::trial_model(grid::read_case(testing::outside_data() / "grids/case_ACTIVSg2000.m"), 3));
+  grid::Network network = grid::read_case(testing::outside_data() / "grids/case_ACTIVSg2000.m");
+  for (const grid::TapChanger& changer : grid::find_tap_changers(network)) {
+    grid::Branch& branch = network.branches[changer.branch];
+    if (changer.is_step_up) branch.tap_range = {branch.tap, branch.tap};
+  }
+  const grid::ModelPtr model = testing::with_default_sigmas(*testing::trial_model(network, 3));
   const simulation::World world(model, {}, {.start = testing::trial_start});
   const simulation::Moment moment = world.at(testing::trial_start);
   std::mt19937_64 random(3);

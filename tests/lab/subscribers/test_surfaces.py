@@ -15,7 +15,7 @@ from lab import time_of
 from meter import command, next_frame
 from subscribers.test_console import open_console
 
-RELEASED = BINARY.parent / "released" / "0.3.0"
+RELEASED = BINARY.parent / "released" / "0.5.0"
 TAP = 1.05
 START = 2
 
@@ -36,7 +36,7 @@ with Subscription(Site.load(sys.argv[1]), {wanted}) as feed:
 def with_a_moved_tap(lab):
     """Stages a range for branch 1-2, and moves its tap. Returns the site and the true flow."""
     site = lab.wired(circuit := chain(4))
-    site.set("format", 3)  # As the last release made it.
+    site.set("format", 5)  # As the last release made it.
     site.begin().run("upgrade")
     site.stage("ranges", lambda folder: (folder / "ranges.csv").write_text(
         "bus,to_bus,tap_min,tap_max\n1,2,0.9,1.1\n"))
@@ -67,18 +67,17 @@ def test_a_moved_taps_ratio_and_flow_are_right_in_every_interface(lab):
 
 
 @pytest.mark.skipif(not RELEASED.exists(), reason="it takes `make released`")
-def test_the_last_releases_clients_work_with_ranges_and_are_warned_of_a_moved_tap(lab):
+def test_the_last_releases_clients_read_a_moved_tap(lab):
     site, _ = with_a_moved_tap(lab)
     old = RELEASED / "build" / "meridian"
     lines = subprocess.check_output([old, "watch", site.folder, "--json", "--seconds", "2"]).splitlines()
     record = [one for one in map(json.loads, lines) if one["type"] == "estimate"][-1]
-    assert [one["branch"] for one in record["measurements"]] == ["1-2/1"]
+    assert record["measurements"] == [] and record["taps"][0]["ratio"] == pytest.approx(TAP, abs=0.005)
     same = wait_for(lambda: [one for one in site.feed.records() if one.get("digest") == record["digest"]],
                     "the same estimate")
-    assert same[0]["buses"] == record["buses"]
+    assert (same[0]["buses"], same[0]["taps"]) == (record["buses"], record["taps"])
     for wanted in "Filter()", "Filter(buses=[1, 2])":
-        assert in_python(RELEASED, site, "one.findings", wanted) == [
-            ["branch", "flagged", "tap moved", None, "1-2/1"]]
+        assert in_python(RELEASED, site, "one.ratio[0]", wanted) == pytest.approx(TAP, abs=0.005)
 
     # It gives values only if it knows the estimate's model.
     output = lab.enter_context(subprocess.Popen(

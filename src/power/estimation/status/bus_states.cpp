@@ -264,14 +264,15 @@ BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const 
   // The full solve's sigma holds only if the unsigned stations are honest. The bound keeps the distance
   // between the two solves, so that it also holds if a signed station is a little off.
   const Complex signed_pu = evidence.undisputed.voltages_pu[bus];
-  double stray_squared = std::max(std::norm(state.voltage_pu - signed_pu),
-                                  std::norm(state.voltage_pu - evidence.signed_only.voltages_pu[bus]));
-  // Both solves take the lines to be sound. The circle doesn't.
-  if (!evidence.signed_only.circles.empty())
-    stray_squared =
-        std::max(stray_squared, std::norm(state.voltage_pu - circle_of(evidence.signed_only, bus).centre_pu));
+  const double stray_squared = std::max(std::norm(state.voltage_pu - signed_pu),
+                                        std::norm(state.voltage_pu - evidence.signed_only.voltages_pu[bus]));
   if (stray_squared > square(stray_max_pu_) || crowds_.is_beside_liars(bus))
     state.sigma_pu = std::max(state.sigma_pu, std::sqrt(evidence.undisputed.variances[bus] + stray_squared));
+  // Both solves take the lines to be sound. The circle doesn't, but its centre has a single reading's noise.
+  if (!evidence.signed_only.circles.empty()) {
+    const double off_centre_pu = size_of(state.voltage_pu - circle_of(evidence.signed_only, bus).centre_pu);
+    state.sigma_pu = std::max(state.sigma_pu, off_centre_pu - stray_max_pu_);
+  }
   return state;
 }
 
