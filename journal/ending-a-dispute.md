@@ -32,3 +32,5 @@ The kinds are the channel alone, a factor on its whole station, and a factor on 
 | Now | 595 | 929 | 1,143 | 87 | 245 | 1.1 | 0 of 288 |
 
 The trials took 13% of the storm's check in a profile. I guessed that old disputes caused most of them, and tried those in only one estimate of eight. That left 10%, since most are new. The rule stays, or a dispute whose witness is dead would cost two solves in every calm estimate. With no dispute there is no trial.
+
+By instructions, the storm's check at 1,500 buses takes 17,868 a bus, of which the trials are about 2,400. Trying new disputes only in one estimate of eight too gave 16,143, and one in sixteen gave the same. The storm's unusable estimates hardly changed at one in eight (37 of 432 against 36), but honest signed stations stayed flagged for longer, and the test of swapped currents failed on that. So it was taken back. The saving should come from solving only the neighbourhood of a dispute, in place of the whole grid twice.

@@ -42,6 +42,7 @@ On a cluster of 2,000 buses at 30 frames a second, the estimators took in 91 Mbi
 
 ## What went wrong
 
+- At first a predecessor waited at its concentrator until the next frame came there. A station that moved to another concentrator so lost a timestamp for good. It now goes up when its slot is complete at the latest. If that concentrator has died with the only copy, the first version still lacks the station.
 - An overload test failed because the system had become faster. Its simulated stations didn't chain, so each frame took two checks, and the keys got their tables in half the time. The test's squeeze was set by the work of the first second. The simulated stations now chain, as agents do.
 - The tests' noiseless meters were all frozen by this rule, and got a ripple in their last bits.
 - A frozen unsigned station that alone shows a bus is still one liar's word. Its sigma covered the error on 39 of 40 seeds.
