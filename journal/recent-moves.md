@@ -50,7 +50,7 @@ The two causes on case118 are what a first prototype's 216 remaining values show
 | Half of that move, and `checked` buses measured too | 46 | 37% |
 | Three quarters of it, on 40 fresh seeds | 166, at one bus | 39% |
 
-That last bus is `checked` and 0.05 pu off, with a sigma of 0.004. So fewer than two stations were accused, and it is the known limit of that status. Lifting the cap would widen well-measured buses after every real trip. The same fresh seeds gave no wrong value on case57, case300, case2383wp, or 1,500 and 2,000 generated buses.
+That last bus is `checked` and 0.05 pu off, with a sigma of 0.004. So fewer than two stations were accused, and it is the known limit of that status. Lifting the cap would widen well-measured buses after every real trip. The same fresh seeds gave no wrong value on case57, case300, case2383wp, or 1,500 and 2,000 generated buses. These storms were run before references had to be read buses.
 
 A bus with no history has no move. While two stations are accused, such a bus takes its sigma from its loose bound. The prototype did that for a second. In eight cold starts inside the storm on case2383wp, a quarter of a second left no wrong value either, and 30% of the first 1.5 s's sigmas wide in place of 54%.
 
@@ -60,11 +60,9 @@ The quarrels worked out how far a bus might be off, and then capped that at 0.2 
 
 ## Result and cost
 
-The counts of wrong values in storms are from before the last change, which made references of read buses only.
-
 Twenty fresh grids of 11,000 buses had no wrong value and no unusable estimate, in 4,800 estimates of the storm:
 
-    checks_bench storm --seed 9001 --seeds 20 --from 2.9 --warm 2 --seconds 10
+    checks_bench storm --seed 9101 --seeds 20 --from 2.9 --warm 2 --seconds 10
 
 These shares are percentages, from `checks_bench SCENARIO --seed 701 --seeds 3 --from 6 --warm 5 --seconds 2`. The rule changes no status. The later figures also include the new rules for frozen readings and disputes, and the change to taps, which accounts for the fall on ACTIVSg10k.
 
