@@ -14,7 +14,7 @@ Each figure is of 100 seeds, with a fault about every 12 s and the stores away f
 |---|---|---|
 | Release 0.5's detectors | 21 of the 51 with a loss | 62%; 14% |
 | Prototype: a seat covers its life, its file, and what the stores hand back | 0 of 48 | 78%; 32% |
-| Chosen: that, with inheritance, bridged outages and a list of the spool's files | 0 of 39, and 1 exits with 0 and names the assumption that failed | 73%; 9% |
+| Chosen: that, with inheritance, bridged outages and a list of the spool's files | 0 of 42, and 1 exits with 0 and names the assumption that failed | 73%; 9% |
 
 A second workload gives each estimator a fate of its own, with late corrections, full disks and half-copied spools. The old code hid a loss in 1 of the 21 seeds that had one, and doubted 86% of the time. The new code hides none, and doubts 76%.
 
@@ -26,7 +26,7 @@ One remedy would be for a seat to sync before each late vote, which puts a disk 
 
 The first argument for that asked only three peers, and was wrong. The fourth may be a proposer whose message is still on its way, so that a peer votes after it has answered. Asking all four, and requiring that all have heard the same five boot ids, closes that. With an estimator down there is no inheritance, but then two more crashes are three faults.
 
-The seeded storms missed one thing, which a run on real processes showed as 15 s of unknown history. With the stores away for long, the newest estimates wait only on disk, and a peer named just those in its memory. It now keeps the names of its last 40 s, and reads those files at a start. The table's figures are from before that, and before accounts became fewer.
+The seeded storms missed one thing, which a run on real processes showed as 15 s of unknown history. With the stores away for long, the newest estimates wait only on disk, and a peer named just those in its memory. It now keeps the names of its last 40 s, and reads those files at a start.
 
 ## An orderly outage of all five
 
@@ -45,3 +45,5 @@ The fence's rules for voting are unchanged, so the Spin model is too. It only st
 ## Accounts under overload
 
 An account was sent at each change of its list, so lateness added messages. But an account already names all that will be overdue before it runs out. Now only a gap, or a change in what earlier lives cover, brings the next one forward.
+
+That brought the messages from estimators to stores within their limit on all five seeds. The test of a shortage of the stores' bandwidth still fails on two, by another route: stations whose acknowledgements are slow turn to spare concentrators.
