@@ -38,7 +38,16 @@ None of the other options was built.
 
 The simulated noise is about one count of a current. Quieter instruments will repeat more often, and no real integer device was measured.
 
-On a cluster of 2,000 buses at 30 frames a second, the estimators took in 91 Mbit/s before and 105 after. That is one pair of runs on two seeds and a crowded machine.
+These are single runs of 10 s, with 2,000 buses at 30 frames a second, all on three cores of a busy machine. Late frames explain the differences in status. The runs can't resolve the added time, which is one hash and one comparison for each signed frame.
+
+| | Anchored | Checked | Unchecked | Contested | Unobservable | Skipped; unusable, of 300 | Estimators' cores | Their Mbit/s in |
+|---|---|---|---|---|---|---|---|---|
+| Calm, release 0.5 | 448 | 1,023 | 485 | 4 | 40 | 7; 6 | 0.83 | 116 |
+| Calm, now | 457 | 1,031 | 483 | 3 | 26 | 5; 5 | 0.71 | 138 |
+| Storm, release 0.5 | 384 | 680 | 675 | 39 | 221 | 17; 7 | 0.84 | 114 |
+| Storm, now | 435 | 773 | 672 | 37 | 83 | 0; 0 | 0.70 | 123 |
+
+Earlier runs, while the machine was overloaded, skipped up to 90 timestamps before and 57 after, and had wrong `unchecked` values in the storm with both programs.
 
 ## What went wrong
 
