@@ -216,7 +216,7 @@ class PlainSite {
 // MERIDIAN_SEEDS may give another range, as in 1-100.
 auto seeds_to_try() {
   const char* asked = std::getenv("MERIDIAN_SEEDS");
-  const std::string range = asked != nullptr ? asked : "8-13";
+  const std::string range = asked != nullptr ? asked : "1-6";
   return std::views::iota(std::stoull(range), std::stoull(range.substr(range.find('-') + 1)) + 1);
 }
 

@@ -176,6 +176,10 @@ def test_an_edited_sttp_device_is_not_misread_live_and_all_go_on_afterwards(lab)
     assert any(start < slot for slot, tag in values if tag == "STATION_1:FREQ")
 
 
+def remarks_but_on_fragments(rows):
+    return {row["quality"] for row in rows if (row["kind"], row["quality"]) != ("analog", "fragment")}
+
+
 def signals_of(site, span):
     return rows_of(site.query("export", *span, "--stations", 1, "--format", "signals"))
 
@@ -219,7 +223,8 @@ def test_a_new_connection_puts_no_frame_in_conflict_with_its_lagging_signal(lab,
     time.sleep(8)
     archived_second(site, 1)
     rows = signals_of(site, span)
-    assert {row["quality"] for row in rows if fault == "redial" or row["kind"] != "analog"} == {""}
+    assert remarks_but_on_fragments(rows) == {""}
+    assert fault == "restart" or not any(row["quality"] for row in rows)
     assert fault == "restart" or {float(row["value"] or 0) for row in rows if row["kind"] == "analog"} == {5}
 
 
@@ -237,7 +242,7 @@ def test_a_stray_value_spoils_no_frame(lab, sent_twice):
     span = archived_second(site, 1)
     reasons = {one["reason"] for record in estimates(following(watch, 2)) for one in record["measurements"]}
     assert not reasons & {"copies differ", "stamp off the frame grid"}
-    assert {row["quality"] for row in signals_of(site, span) if row["kind"] != "analog"} == {""}
+    assert remarks_but_on_fragments(signals_of(site, span)) == {""}
 
 
 def test_a_failed_refresh_of_the_metadata_loses_no_frame_and_is_tried_again(lab):
