@@ -44,4 +44,5 @@ Had orderly outages been doubted, the witnesses could all have gone. As they are
 ## What failed
 
 - The first rule counted three members that vouch. A handover with two machines lost then left a doubt, as the newcomer isn't sure yet. It now counts those that don't vouch, among all six.
+- Breaks first doubted summaries too. A trend was then incomplete for good once its frames were deleted, even if none had been missing. A summary's own label says that, so it now decides.
 - 40 of the stores' tests failed at first, all by added doubt. In 16 of them only the test's own setup had killed the stores. The others crash three together, and now allow that doubt and no other.

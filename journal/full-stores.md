@@ -30,7 +30,7 @@ These were argued, and not built.
 
 The first reserve took back all that was free, and held three windows. On real disks of 80 MB that was half the disk, and three stores had no room left for the very change that shortened their retention time. The property had missed it, as its stores are told of changes without saving them. A write now leaves small files the room that they had, up to 2 MB, and the reserve holds two windows.
 
-Deleting only the estimates from full stores still stopped at the window in which they had begun to refuse writes. One kind goes only once the window's receipt is settled. That waited for repair to copy frames that had reached one or two stores, and repair waited for room. With all five counted, such a frame can't have been acknowledged, so the receipt is now settled without it.
+Deleting only the estimates from full stores of 80 MB still stops at the window in which they began to refuse writes, although earlier windows go. One kind goes only once the window has its summary and a settled receipt. The guess was that the receipt waited for repair to copy frames that had reached one or two stores, while repair waited for room. With all five counted, such a frame can't have been acknowledged, so the receipt is now settled without it. That didn't free the window, and what it still waits for wasn't found.
 
 The property first also asked that every store catch up between the rounds. The old code failed that in all 30 seeds, and the new code still did in most. As stores fill one after another, each holds its own parts of many blocks. A catch-up copies every version that three others don't have, and on so small a disk that is more than the reserve.
 

@@ -138,8 +138,6 @@ Currency judge_summaries(ArchiveReader& reader, const Basis& basis, Family famil
       for (const WindowSpan span : state.doubted) currency.doubted.add(span);
     }
   }
-  for (const auto& [store, states] : currency.states)
-    currency.doubted.add(WindowSet(states.unvouched).without(currency.expired));
   for (auto& [page, verdict] : currency.pages) {
     PageJudge judge(site, home, currency, page);
     verdict = judge.best();

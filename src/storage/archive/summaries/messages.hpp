@@ -51,11 +51,9 @@ struct SummaryStates {
   std::vector<WindowSpan> doubted;    // Saved items may have been lost.
   std::vector<WindowSpan> expired;    // Retention has deleted the family's blocks.
   std::vector<WindowSpan> restored;   // From a backup, so backfill that came after it is lost.
-  // A break has left these in doubt. Once their frames are deleted, their summaries say if any was lacking.
-  std::vector<WindowSpan> unvouched;
-  Slot unbroken_from = 0;  // As in Receipts.
+  Slot unbroken_from = 0;             // As in Receipts.
   MERIDIAN_FIELDS(id, vouches, has_all_summaries, can_make, needs_room, basis, pages, unsettled, doubted,
-                  expired, restored, unvouched, unbroken_from)
+                  expired, restored, unbroken_from)
 };
 
 struct AskEditions {

@@ -84,17 +84,13 @@ SummaryService::Job SummaryService::states(const archive::AskSummaryStates& requ
   const WindowSet asked(request.spans);
   WindowSet doubted = reads_.lost_windows();
   doubted.add(inventory_.vanished(kind_of_family(request.family)));
-  auto shards = coverage_.of_shards({0, archive::window_end}, false, false);
-  for (const archive::ShardCoverage& shard : shards) doubted.add(WindowSet(shard.doubted));
-  if (!request.family.is_of_estimates())
-    coverage_.add_doubts_of_breaks({0, archive::first_slot_of(archive::window_end)}, shards);
+  // Breaks aren't among these doubts. A summary that is made after one says if a due frame was lacking, and
+  // one from before it has all but later backfill.
   states.unbroken_from = coverage_.unbroken_from();
-  WindowSet unvouched;
-  for (const archive::ShardCoverage& shard : shards) {
+  for (const archive::ShardCoverage& shard : coverage_.of_shards({0, archive::window_end}, false, false)) {
     states.vouches.push_back(shard.is_judged && standing_[states.vouches.size()].caught_up ? 1 : 0);
-    unvouched.add(WindowSet(shard.doubted));
+    doubted.add(WindowSet(shard.doubted));
   }
-  states.unvouched = unvouched.shared_with(asked).spans();
   const bool may_compare = std::ranges::count(states.vouches, 1) > 0;
   states.doubted = doubted.shared_with(asked).spans();
   if (!request.family.is_of_estimates()) states.restored = coverage_.statements().own().restored;
