@@ -51,6 +51,7 @@ Earlier runs, while the machine was overloaded, skipped up to 90 timestamps befo
 
 ## What went wrong
 
+- A frozen signed station stopped all corrections at first. They had their own list of the reasons that mean an absent frame, and now share the estimator's.
 - At first a predecessor waited at its concentrator until the next frame came there. A station that moved to another concentrator so lost a timestamp for good. It now goes up when its slot is complete at the latest. If that concentrator has died with the only copy, the first version still lacks the station.
 - An overload test failed because the system had become faster. Its simulated stations didn't chain, so each frame took two checks, and the keys got their tables in half the time. The test's squeeze was set by the work of the first second. The simulated stations now chain, as agents do.
 - The tests' noiseless meters were all frozen by this rule, and got a ripple in their last bits.

@@ -1058,6 +1058,15 @@ TEST_F(Estimators, UseASignedFrameOnlyIfItDiffersFromItsPredecessor) {
   }
 }
 
+TEST_F(Estimators, CorrectTimestampsWhoseSignedStationIsFrozen) {
+  start();
+  cluster_->station(0).frozen_at = cluster_->present();
+  host(Role::station, 3).lag = 100ms;
+  run_for(2s);
+  ASSERT_TRUE(has_version(from_ + 30, 2));
+  EXPECT_EQ(version(from_ + 30, 2).absent, std::set<StationId>{1});
+}
+
 // The liar gets in first with each genuine frame, but with its predecessor bent.
 TEST_F(Estimators, AFalsePredecessorKeepsNoSignedFrameOut) {
   start();

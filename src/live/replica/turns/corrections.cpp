@@ -22,8 +22,7 @@ constexpr Duration prompt_author_silence_max = agreement::silence_suspect + agre
 
 // The reasons that mean "no usable frame had come", as against a verdict on one that had.
 bool means_absent(const estimation::Finding& finding) {
-  return finding.subject == estimation::Subject::station && finding.verdict != estimation::Verdict::flagged &&
-         finding.reason <= estimation::Reason::stamp_far_from_now;
+  return finding.subject == estimation::Subject::station && estimation::is_about_delivery(finding);
 }
 
 }  // namespace
