@@ -57,21 +57,23 @@ def test_no_estimate_is_lost_untold_as_a_bus_leaves_a_lost_cell(lab):
     promise(not untold, f"{untold} of 10 subscribers lack estimates, and are told of none")
 
 
-def test_a_restart_after_a_power_cut_does_not_mark_the_whole_outage_as_unknown(lab):
+def test_history_is_unknown_only_through_a_power_cut(lab):
+    """Disks that were put back to the moment of the cut would look the same."""
     site = lab.wired().begin()
     stores, first = site.role("store"), site.role("estimator")[0]
     site.kill(*site.nodes)
     cut = time.time()
     time.sleep(14)
     site.start(*site.nodes.keys() - stores)
-    site.feed.next(lambda one: time_of(one) > cut + 14)
+    resumed = time_of(site.feed.next(lambda one: time_of(one) > cut + 14))
     time.sleep(3)
     site.running[first].terminate()
     site.running[first].wait()
     site.start(first, *stores)
     site.wait_ready()
-    promise(soon(lambda: site.query("history", cut + 8, cut + 12).returncode == 0, 10),
-            "history may be incomplete where nothing was published")
+    promise(soon(lambda: site.query("history", resumed, resumed + 3).returncode == 0, 10),
+            "history may be incomplete after the outage")
+    promise(site.query("history", cut + 8, cut + 12).returncode == 3, "the outage passes for idle")
 
 
 def test_estimators_with_the_right_time_start_among_wrong_clocks_and_slow_stations(lab):

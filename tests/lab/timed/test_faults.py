@@ -246,7 +246,7 @@ def test_a_concentrator_that_boots_with_its_clock_ahead_uses_no_future_model(lab
 
 
 def test_a_stalled_uplink_gets_no_frame_marked_as_a_wrong_clock(lab):
-    """The simulator, like agents before release 0.3, doesn't tell when it made a frame."""
+    """The simulator tells when it made a frame only if it resends that."""
     site = lab.simulated().begin()
     ports = ",".join(str(site.nodes[name]["link_port"]) for name in site.role("concentrator"))
     start = next_second()

@@ -24,8 +24,10 @@ class BirthNotingSpool final : public station::MemorySpool {
 
   void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof,
               const std::optional<station::Birth>& /*birth*/) override {
-    MemorySpool::append(slot, config, frame, proof, station::Birth{read_steady_clock()});
+    MemorySpool::append(slot, config, frame, proof, station::Birth{born});
   }
+
+  station::ClockReading born;  // The next frame.
 };
 
 // Stands between the product's own Sender and its sockets, and plays the wide-area links: it holds each
@@ -123,6 +125,9 @@ class LinkedStation final : public Device, private station::Links {
 
   void submit(Instant now, const Report& report, ByteView frame, ByteView proof) {
     submitting_ = crew_.tell_made(now, id_, report, frame, proof);
+    // It is made ahead of its time, at which a device would have made it.
+    spool_.born = read_steady_clock();
+    spool_.born.time += rate_.time_of(slot_) - wall_clock();
     sender_.submit(now, report.stamp, frame, proof);
     submitting_.reset();
   }
