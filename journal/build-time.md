@@ -42,3 +42,16 @@ Batches of ten, and ccache with the checkout's path left out of the objects. The
 With builds and linters first, and then each suite in turn, CI took 1,510 s on 32 cores. The Python suites mostly wait, so the linters and the sanitized tests now run beside them at idle priority.
 In a first run beside other work, the linters took 637 s and the sanitized build and tests 1,198 s. So the sanitized tests now set CI's length, and the aim of 15 minutes is missed.
 Release 0.1 is no longer built. The 38 timed tests have a stage of their own at the end, which takes 76 s.
+
+## One queue of Python tests
+
+Release 0.5's CI took 31 minutes. It built two old releases, ran the cluster tests four at a time and then the lab's, and had clang-tidy read 939 sources singly.
+
+| Change | Before | After |
+|---|---|---|
+| One old release is built, not two | About 75 core-minutes, by a review's estimate | 36 s from a warm cache |
+| One queue: four cores have one cluster test or four of the lab's, and the sites are in memory | About 23 minutes, by the same estimate | 14.4 minutes, beside the sanitized build and other work |
+| clang-tidy reads the unity batches | 130 core-minutes | 177 batches, with the other linters, in 558 s at idle priority |
+
+The batches hide a missing include until the batches shift, and the build then fails. The fuzz targets still borrow their flags from a folder that lists each source alone: with only batches there, they found no headers.
+A first whole run took 29.5 minutes on a machine that had other work too. The sanitized build and tests, at idle priority, took 27 of them.
