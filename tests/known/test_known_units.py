@@ -29,10 +29,6 @@ def test_stores_have_nothing_to_repair_after_a_pause_of_the_concentrators(lab):
     unit(lab, "world", "AsAllConcentratorsPauseTheStoresNeedNoRepair")
 
 
-def test_no_messages_multiply_while_all_stores_lack_bandwidth(lab):
-    unit(lab, "world", "OfTheStoresBandwidth")
-
-
 def test_no_messages_multiply_while_all_estimators_lack_bandwidth(lab):
     unit(lab, "world", "OfTheEstimatorsBandwidth")
 

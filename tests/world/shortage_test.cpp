@@ -151,7 +151,7 @@ TEST_P(ShortageOnAnySeed, DISABLED_AsAllConcentratorsPauseTheStoresNeedNoRepair)
   allow_one_resend();
   pause(Role::concentrator);
 }
-TEST_P(ShortageOnAnySeed, DISABLED_OfTheStoresBandwidth) { throttle(Role::store); }
+TEST_P(ShortageOnAnySeed, OfTheStoresBandwidth) { throttle(Role::store); }
 
 // The shortages above that tolerate repair, without that allowance.
 TEST_P(ShortageOnAnySeed, DISABLED_OfAThirdOfTheCores) { run_short_of_cores(2.0 / 3); }

@@ -5,7 +5,7 @@ import subprocess
 import time
 
 from harness import BINARY, wait_for
-from lab import let_pass, next_second
+from lab import let_pass, next_second, soon
 from devices.test_devices import promise_archived
 from devices.test_readers import remarks
 
@@ -75,7 +75,9 @@ def test_held_frames_are_archived_though_a_stand_in_keeps_their_device(lab):
     meter.statuses[1], meter.describes = 0, lambda streaming: True
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "a stand-in")
     site.start("concentrator-1")
-    promise_archived(site, 1, *span, patience_s=20)
+    # Their first copies are there at once, as guesses.
+    soon(lambda: not site.lacking(1, *span) and "unknown configuration" not in remarks(site, 1, span), 20)
+    promise_archived(site, 1, *span, patience_s=0)
     assert "unknown configuration" not in remarks(site, 1, span)
 
 

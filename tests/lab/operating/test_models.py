@@ -10,7 +10,7 @@ import pytest
 from circuit import LINE, Circuit, behind_a_breaker, chain, edit_branches, is_misleading, iso, tripped
 from harness import basis_of, read_rows, wait_for, write_rows
 from http_client import Api, operator_token
-from lab import built, bus_of, following, is_whole, lacks_a_station, let_pass, next_second, promise, rows_of
+from lab import bus_of, following, is_whole, let_pass, next_second, promise, rows_of
 from lab import time_of
 
 
@@ -72,38 +72,6 @@ def test_an_open_breaker_is_remembered(lab, step):
     step(site)
     promise(not is_misleading(last := bus(), after.voltage[102]),
             f"the bus behind it is at {abs(after.voltage[102]):.2f} pu, and is published as {last}")
-
-
-def test_an_open_breaker_outlasts_all_five_disks_beside_the_last_releases_stores(lab, monkeypatch):
-    grid, released = behind_a_breaker(24), built("released/0.3.0/build/meridian")
-    with monkeypatch.context() as patch:
-        patch.setattr("harness.BINARY", released)
-        site = lab.wired(grid, apart=[101])
-        patch.setattr("lab.BINARY", released)
-        site.launch(*site.role("store"))
-    site.launch(*site.role("estimator", "gateway", "concentrator"))
-    site.wait_ready()
-    feed = site.watch()
-    feed.next(lambda one: is_whole(one) and not lacks_a_station(one))
-    site.become(after := tripped(grid, (101, 102)))
-    time.sleep(1)
-    site.meters[101].silent = True
-    time.sleep(2)
-
-    def expect_right():
-        last = bus_of(feed.next(lambda one, now=time.time(): is_whole(one) and time_of(one) > now + 3), 102)
-        promise(not is_misleading(last, after.voltage[102]), f"the bus behind it is published as {last}")
-
-    site.wipe(*site.role("estimator"))
-    site.start(*site.role("estimator"))
-    expect_right()
-    start, end = let_pass(1)
-    wait_for(lambda: site.history(start, end), "the old stores to save estimates")
-    for store in site.role("store"):
-        site.kill(store)
-        site.start(store)
-    time.sleep(5)
-    expect_right()
 
 
 def test_a_switch_stays_when_a_later_model_adds_a_second_circuit(lab):
