@@ -24,8 +24,6 @@ constexpr std::size_t plain_live_bytes_max = 8 << 20;
 constexpr std::size_t plain_backfill_bytes_max = 1 << 20;
 // Several times as long as stores usually take, and it leaves half a second to write and sync.
 constexpr Duration spool_after = 400ms;
-constexpr Duration put_off_lasts = 1500ms;  // A few of the spool's passes.
-constexpr Duration first_copies_lead_max = 30s;
 
 node::Metric& outcomes(node::Host& host, const char* outcome) {
   return host.metric(node::MetricType::counter, "meridian_concentrator_outcomes_total",
@@ -69,14 +67,6 @@ bool Saver::has_spooled_frames() const {
     return copy.ticket && tickets_[*copy.ticket].origin.spooled != Origin::Spooled::no;
   };
   return spool_ && (spool_->has_frames() || std::ranges::any_of(copies_, was_spooled));
-}
-
-// They would take the stores' allowance from frames that have no copy yet. Those may be refused for good, so
-// they go first only for a while.
-bool Saver::has_room_to_spare() const {
-  const Duration steady = host_.steady_time();
-  return spool_->has_room_to_spare() &&
-         (steady >= put_off_until_ || steady - put_off_since_ > first_copies_lead_max);
 }
 
 bool Saver::has_unanswered_backfill() const {
@@ -281,8 +271,6 @@ std::optional<Outcome> Saver::file_by_birth(Instant now, const archive::Receipt&
 
 void Saver::answer_plain(Outcome outcome, Held held) {
   if (outcome == Outcome::try_later) {
-    const Duration steady = host_.steady_time();
-    if (std::exchange(put_off_until_, steady + put_off_lasts) < steady) put_off_since_ = steady;
     if (held.copy != nullptr && !spool_->is_full()) spool_copy(held);
     if (held.copy != nullptr || !spool_->put_back(held.place)) lose(over_limit_, held.origin);
     return;

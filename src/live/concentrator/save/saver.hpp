@@ -76,8 +76,7 @@ class Saver {
   [[nodiscard]] bool is_spool_behind() const { return spool_ && spool_->is_behind(); }
   [[nodiscard]] bool is_spool_full() const { return spool_ && spool_->is_full(); }
   [[nodiscard]] bool is_spool_pressed() const { return spool_ && spool_->is_over_half_full(); }
-  // For frames of which the archive has a copy already.
-  [[nodiscard]] bool has_room_to_spare() const;
+  [[nodiscard]] bool has_room_to_spare() const { return spool_->has_room_to_spare(); }
 
   // Whether the stores have answered for any frame since the last call.
   bool take_news() {
@@ -143,7 +142,6 @@ class Saver {
   Tempo tempo_;
   bool has_news_ = false, has_pressing_news_ = false;
   Duration credit_wanted_until_{};
-  Duration put_off_since_{}, put_off_until_{};  // The stores have been telling it to try later.
   std::map<StationId, int> frames_lost_;
   SpoolLosses spool_losses_;
 
