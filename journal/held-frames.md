@@ -31,4 +31,4 @@ Our first test passed on the old code. It killed the readers 2 s after its one s
 
 ## Second copies that waited for first ones
 
-Once, on a crowded machine, only 60 of 65 held frames were in the archive 20 s after their concentrator's restart. The guess was that second copies had used the allowance that first copies waited for, so they were held back for up to 30 s while the stores put frames off. But second copies put themselves off too, and a large PDC's 300 s of held frames then missed their 35 s in three runs of five. Without that rule they took about 25 s in six runs of six, and the 65 frames came in 56 runs of 56. So the rule went, and the one failure is unexplained.
+Once, on a crowded machine, only 60 of 65 held frames were in the archive 20 s after their concentrator's restart. The guess was that second copies had used the allowance that first copies waited for, so they were held back for up to 30 s while the stores put frames off. But second copies put themselves off too, and a large PDC's 300 s of held frames then missed their 35 s in three runs of five. Without that rule they took about 25 s in six runs of six, and the 65 frames came in 56 runs of 56. So the rule went. The next run of the whole suite of devices then had 60 of 65 again, so the guess may have been right and only its rule too wide. The next thing to try is to count only the put-offs of first copies.
