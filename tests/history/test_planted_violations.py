@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import struct
+import subprocess
 from dataclasses import replace
 
 import numpy as np
@@ -415,3 +416,27 @@ def test_history_is_marked_only_where_a_fault_explains_it(marks, fault, is_right
     spans = [range(round(start * RATE), round(end * RATE)) for start, end in marks]
     phases.unknown_spans(verdict := Verdict(), spans, plan, RATE)
     assert broken(verdict) == ("" if is_right else "history is unknown only around a fault")
+
+
+def doubt_of_a_break(start: float, end: float) -> str:
+    return f"three stores stopped together or had new or old disks, from {iso(start)} to {iso(end)}"
+
+
+@pytest.mark.parametrize("expect, exit_code, doubts, is_right", [
+    (["no skips"], 0, [], True),
+    (["power cut"], 3, [doubt_of_a_break(185, 215)], True),
+    (["no acks", "stores crash"], 3, [doubt_of_a_break(185, 215)], True),
+    (["no acks"], 3, [doubt_of_a_break(200, 205)], False),
+    (["power cut"], 3, [doubt_of_a_break(175, 205)], False),
+    (["power cut"], 3, [doubt_of_a_break(200, 220)], False),
+    (["power cut"], 3, [doubt_of_a_break(200, 205), "saved data is missing from the stores"], False),
+    (["power cut"], 3, [], False),
+    (["power cut"], 1, [doubt_of_a_break(200, 205)], False),
+])
+def test_an_export_is_in_doubt_only_around_a_crash_of_three_stores(expect, exit_code, doubts, is_right):
+    errors = "\n  ".join(["meridian: this may be incomplete:", *doubts])
+    script = f'echo "$0" >&2; exit {exit_code}'
+    export = subprocess.Popen(["sh", "-c", script, errors], stderr=subprocess.PIPE)
+    judge = Judge(RATE)
+    judge.complete(export, SLOTS, phases.around_breaks([phases.Phase("fault", 200, 205, expect)], RATE))
+    assert broken(judge.verdict) == ("" if is_right else "P2 reads are complete once all is well")

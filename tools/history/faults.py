@@ -102,7 +102,8 @@ def no_majority(drill: Drill) -> None:
     drill.kill(*stores)
     drill.send(signal.SIGSTOP, *estimators)
     time.sleep(0.2)
-    with drill.phase("two stores and two estimators left", "no acks", first_cell=["no majority"]):
+    expect = "no acks", "stores crash"
+    with drill.phase("two stores and two estimators left", *expect, first_cell=["no majority"]):
         drill.hold()
         time.sleep(2)
     drill.let_phase_end()

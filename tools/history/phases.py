@@ -36,6 +36,7 @@ EXPECTATIONS = {
     "no acks",
     "no majority",
     "power cut",
+    "stores crash",
     "resumes",
 }
 
@@ -115,7 +116,7 @@ def unknown_spans(verdict: Verdict, spans: list[range], phases: list[Phase], rat
 def around_breaks(phases: list[Phase], rate: int) -> list[tuple[float, float]]:
     """Where three stores have crashed together, so that a read doubts the frames that are missing."""
     window_s = WINDOW_SLOTS / rate
-    stops = [p for p in phases if {"power cut", "no acks"} & set(p.expect)]
+    stops = [p for p in phases if {"power cut", "stores crash"} & set(p.expect)]
     return _joined((p.start - RECEIPT_S - window_s, p.end + HORIZON_S + window_s) for p in stops)
 
 
