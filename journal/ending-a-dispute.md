@@ -33,4 +33,25 @@ The kinds are the channel alone, a factor on its whole station, and a factor on 
 
 The trials took 13% of the storm's check in a profile. I guessed that old disputes caused most of them, and tried those in only one estimate of eight. That left 10%, since most are new. The rule stays, or a dispute whose witness is dead would cost two solves in every calm estimate. With no dispute there is no trial.
 
-By instructions, the storm's check at 1,500 buses takes 17,868 a bus, of which the trials are about 2,400. Trying new disputes only in one estimate of eight too gave 16,143, and one in sixteen gave the same. The storm's unusable estimates hardly changed at one in eight (37 of 432 against 36), but honest signed stations stayed flagged for longer, and the test of swapped currents failed on that. So it was taken back. The saving should come from solving only the neighbourhood of a dispute, in place of the whole grid twice.
+By instructions, the storm's check at 1,500 buses takes 17,868 a bus, of which the trials are about 2,400. Trying new disputes only in one estimate of eight too gave 16,143, and one in sixteen gave the same. The storm's unusable estimates hardly changed at one in eight (37 of 432 against 36), but honest signed stations stayed flagged for longer, and the test of swapped currents failed on that. So it was taken back.
+
+## Trials in the neighbourhood
+
+At 11,000 buses the trials took 4,900 instructions a bus, a fifth of the storm's check. Two thirds were the two solves. The rest was one pass over the grid for each station in dispute, which grows with the square of the grid.
+
+Any subset of the rows makes a true test, though a blunter one. So each station's trials now take the rows at its buses and the twelve next, and one small elimination gives them all. The danger is the yardstick: a current that only a long loop tests has none nearby, and would pass at once. So a pass that needs the yardstick counts only if, with the case's weights, the neighbourhood's variance is within a quarter of the whole grid's. That one comes from a solve that is made once, by a walk up its elimination tree. Otherwise the neighbourhood doubles. Past 500 nodes the two whole solves decide as before, and so they do for the many unvouched stations after a start. A failure nearby is final, as it only keeps a dispute, and with all mended the test and its yardstick are the same.
+
+| Option | Outcome |
+|---|---|
+| The full solve's factor, with the flagged rows taken out by low-rank updates | Not built. The storm flags some 700 rows, and each takes a walk to the root. |
+| The case's test as the only yardstick | Not built. Weights follow the flows, so a dispute could stick on a line that carries more than in the case. |
+| A neighbourhood of fixed size | Not built. It would end disputes by tests that couldn't have failed. |
+| A neighbourhood that grows | Chosen. |
+
+| The storm | Whole solves | Neighbourhoods |
+|---|---|---|
+| Instructions a bus at 1,500 buses, and the trials' part | 17,870; 2,300 | 15,930; 360 |
+| Contested of 3,000 buses, over four seeds | 3.12% | 3.12% |
+| Honest channels flagged | 401.5 | 401.9 |
+
+In twenty checks at 11,000 buses, none of 366 trials needed the whole grid.

@@ -15,7 +15,7 @@ COUNTED = ["estimation::StateEstimator::conclude(*)", "estimation::StateEstimato
 
 @pytest.mark.skipif(" avx2 " not in Path("/proc/cpuinfo").read_text(), reason="the budgets are for AVX2")
 @pytest.mark.parametrize("case, budget_per_bus",
-                         [("quiet", 10_700), ("--weather", 11_400), ("storm", 18_100)])
+                         [("quiet", 10_700), ("--weather", 11_400), ("storm", 16_200)])
 def test_a_check_stays_within_its_budget(tmp_path, case, budget_per_bus):
     counts = tmp_path / "counts"
     table = subprocess.run(

@@ -149,14 +149,29 @@ Complex Factor::inverse_entry(Node a, Node b) const {
   return block[1];
 }
 
-// The block is Yᴴ·D⁻¹·Y, where Y is those columns of L⁻¹. They are zero but on the nodes' paths to the root.
 void Factor::inverse_block(std::span<const Node> nodes, std::span<Complex> block) const {
-  const auto count = static_cast<int>(nodes.size());
+  std::vector<Source> sources;
+  sources.reserve(nodes.size());
+  for (const Node node : nodes) sources.push_back({node, static_cast<int>(sources.size()), Pair{1, 0}});
+  inverse_among(sources, static_cast<int>(nodes.size()), block);
+}
+
+double Factor::inverse_along(std::span<const std::pair<Node, Complex>> entries) const {
+  std::vector<Source> sources;
+  sources.reserve(entries.size());
+  for (const auto& [node, value] : entries) sources.push_back({node, 0, to_pair(value)});
+  Complex form;
+  inverse_among(sources, 1, {&form, 1});
+  return form.real();
+}
+
+// The block is Yᴴ·D⁻¹·Y, where Y is L⁻¹ times the vectors. It is zero but on their nodes' paths to the root.
+void Factor::inverse_among(std::span<const Source> sources, int count, std::span<Complex> block) const {
   thread_local std::vector<int> place_of;  // By slot; -1 between calls.
   place_of.resize(std::max(place_of.size(), pattern_.node_at.size()), -1);
   std::vector<Slot> path;
-  for (const Node node : nodes) {
-    for (Slot slot = pattern_.slot_of[node]; place_of[slot] < 0;) {
+  for (const Source& source : sources) {
+    for (Slot slot = pattern_.slot_of[source.node]; place_of[slot] < 0;) {
       place_of[slot] = 0;
       path.push_back(slot);
       if (!pattern_.cells_of(slot).empty()) slot = pattern_.cells_of(slot).front().row;
@@ -167,7 +182,8 @@ void Factor::inverse_block(std::span<const Node> nodes, std::span<Complex> block
 
   std::vector<Pair> solutions(path.size() * count);
   std::vector<Pair> sums(block.size());
-  for (int a = 0; a < count; ++a) solutions[place_of[pattern_.slot_of[nodes[a]]] * count + a] = Pair{1, 0};
+  for (const auto& [node, vector, value] : sources)
+    solutions[place_of[pattern_.slot_of[node]] * count + vector] += value;
   with_quads(width_, [&]<class>() {
     for (const Slot slot : path) {
       const Pair* const own = solutions.data() + place_of[slot] * count;

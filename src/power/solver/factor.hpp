@@ -60,8 +60,17 @@ class Factor {
   [[nodiscard]] Complex inverse_entry(Node a, Node b) const;
   // The inverse among any nodes, row by row.
   void inverse_block(std::span<const Node> nodes, std::span<Complex> block) const;
+  // gᴴ·A⁻¹·g, for a vector g with these entries.
+  [[nodiscard]] double inverse_along(std::span<const std::pair<Node, Complex>> entries) const;
 
  private:
+  struct Source {
+    Node node;
+    int vector;
+    Pair value;
+  };
+
+  void inverse_among(std::span<const Source> sources, int count, std::span<Complex> block) const;
   template <bool Down, int Unrolled, class OnFour, class OnBlock>
   void for_each_block(int task, const OnFour& on_four, const OnBlock& on_block) const;
 

@@ -186,6 +186,10 @@ void Solver::covariance_block(std::span<const NodeIndex> nodes, std::span<Comple
   parts_->equations->factor().inverse_block(nodes, block);
 }
 
+double Solver::covariance_along(std::span<const std::pair<NodeIndex, Complex>> entries) const {
+  return parts_->equations->factor().inverse_along(entries);
+}
+
 void Solver::multiply_by_covariance(std::span<Complex> by_node) const {
   MERIDIAN_CHECK(std::ssize(by_node) == parts_->rows->node_count());
   parts_->equations->multiply_by_inverse(by_node);

@@ -100,6 +100,10 @@ class Solver {
   // The same for any nodes, row by row into nodes.size()² entries. Costs tens of microseconds a node.
   void covariance_block(std::span<const NodeIndex> nodes, std::span<Complex> block) const;
 
+  // gᴴ·C·g, for the covariance matrix C and a vector g that has these entries. A node may come twice. It
+  // costs about as much as one node in covariance_block().
+  [[nodiscard]] double covariance_along(std::span<const std::pair<NodeIndex, Complex>> entries) const;
+
   // Replaces a vector, by node, with the covariance matrix times it. For a vector Hᴴ·W·d over used rows, that
   // is how far the estimate moves when the values move by d.
   void multiply_by_covariance(std::span<Complex> by_node) const;

@@ -8,9 +8,8 @@ namespace {
 // Until then, another replica's solver may not have heard of a dispute.
 constexpr Duration spreading_time = 100ms;
 
-// A trial takes two solves, and a dispute that has outlasted its first ones seldom ends soon. So where
-// estimates come quickly, only one in eight tries it again. A fixed period could miss a slow witness for
-// ever.
+// A dispute that has outlasted its first trials seldom ends soon. So where estimates come quickly, only one
+// in eight tries it again. A fixed period could miss a slow witness for ever.
 constexpr Duration quick_interval_max = 90ms;
 bool is_drawn_for_retrials(Instant time) {
   return static_cast<std::uint64_t>(time.time_since_epoch().count()) * 0x9E37'79B9'7F4A'7C15ULL >> 61 == 0;

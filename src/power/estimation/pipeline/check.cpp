@@ -208,7 +208,7 @@ void Check::list_findings() {
 void Check::grade_selection() {
   flag_unread_last_words(layout_, remembered_.unread, full_solve_.solution(), signed_solve_.state(),
                          selection_);
-  open_disputes_.flag(remembered_, full_solve_.problem(), selection_);
+  open_disputes_.flag(remembered_, full_solve_.problem(), full_solve_.solution(), selection_);
   const BusStates::Evidence evidence = examine_buses();
   bus_states_.flag_contradicted(evidence, selection_, team_);
   team_.run(was_solved_again_ ? 2 : 3, [&](int task) {

@@ -17,28 +17,54 @@ constexpr double equal_variance_factor = 1.5;  // Weights follow the flows, so n
 // pass now and then. A blunter test is held to a closer fit, so that it lets no larger error pass.
 constexpr double lucky_sigmas = 3.5;
 
-bool is_cleared(Complex error, double variance, double usual_variance) {
-  if (variance <= equal_variance_factor * usual_variance) return true;  // It has passed the ordinary tests.
+// A neighbourhood stands for the whole grid if its test has no more than this times that one's variance.
+constexpr double nearby_variance_factor = 1.25;
+
+bool is_cleared(const FaultSize& size, double usual_variance) {
+  if (size.variance <= equal_variance_factor * usual_variance)
+    return true;  // It has passed the ordinary tests.
   const double usual_sigma = std::sqrt(usual_variance);
-  return size_of(error) + lucky_sigmas * (std::sqrt(variance) - usual_sigma) <= alarm_sigmas * usual_sigma;
+  return size_of(size.error) + lucky_sigmas * (std::sqrt(size.variance) - usual_sigma) <=
+         alarm_sigmas * usual_sigma;
 }
 
 }  // namespace
 
-// A test for one way of being wrong.
-struct OpenDisputes::Trial {
+// A test for one fault. Its yardstick is the same test with everything heard. Those are the very same weights
+// once all is mended, so that ends every dispute.
+struct OpenDisputes::Trial : Fault {
+  enum class Outcome : std::uint8_t { open, passed, failed };
+
   std::vector<ChannelIndex> at_stake;
-  // All their readings are off by one factor. If there are none, the one channel at stake is off alone.
-  std::vector<StationIndex> stations;
   Reason reason = Reason::quarantined;
-  Complex error{};
-  double variance = solver::absent;
+  double sharpest_variance = 0;
+  FaultSize size{};  // By the rows that nothing is held against: a flagged reading is no witness.
+  double yardstick_variance = 0;
+  Outcome outcome = Outcome::open;
+
+  [[nodiscard]] bool passes() const {
+    return is_cleared(size, std::max(sharpest_variance, yardstick_variance));
+  }
+  static bool is_decided(const Trial* trial) { return trial->outcome != Outcome::open; }
+};
+
+struct OpenDisputes::Evidence {
+  const solver::Problem& problem;
+  const solver::Solution& solution;
+  const Selection& selection;
+  Flags usually_open;  // By branch: open both now and in the model.
+
+  [[nodiscard]] bool is_witness(RowIndex row, const Layout& layout) const {
+    return solution.used[row] != 0 &&
+           (row >= layout.rows->size() || selection.standing(row) == Standing::used);
+  }
 };
 
 OpenDisputes::OpenDisputes(const Layout& layout, double model_error, Team& team)
     : layout_(layout),
       usual_(usual_problem(layout, model_error)),
-      solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team) {
+      solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
+      nearby_(layout) {
   std::vector<Complex> voltages_pu = layout.usual_voltages_pu;
   voltages_pu.resize(layout.bus_count, 1);
   for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel)
@@ -49,16 +75,14 @@ OpenDisputes::OpenDisputes(const Layout& layout, double model_error, Team& team)
 std::vector<OpenDisputes::Trial> OpenDisputes::trials_for(std::span<const ChannelIndex> disputed) const {
   std::vector<Trial> trials;
   std::map<StationIndex, std::vector<ChannelIndex>> by_station;
-  for (const ChannelIndex channel : disputed) {
-    trials.push_back({{channel}});
-    by_station[layout_.owners[channel]].push_back(channel);
-  }
+  for (const ChannelIndex channel : disputed) by_station[layout_.owners[channel]].push_back(channel);
   grid::DisjointSets patches(layout_.bus_count);
   const auto home_of = [&](StationIndex station) {
     return layout_.meters[layout_.channels_of(station).first].bus;
   };
   for (const auto& [station, channels] : by_station) {
-    trials.push_back({channels, {station}});
+    for (const ChannelIndex channel : channels) trials.push_back({{.channel = channel}, {channel}});
+    trials.push_back({{{station}}, channels});
     for (auto [channel, last] = layout_.channels_of(station); channel < last; ++channel) {
       const BusIndex seen = layout_.meters[channel].seen_bus;
       patches.join(home_of(station), seen);
@@ -78,78 +102,164 @@ std::vector<OpenDisputes::Trial> OpenDisputes::trials_for(std::span<const Channe
   return trials;
 }
 
-// The least-squares size of the trial's error, and its variance. That is infinite if nothing would show it.
+const solver::Solution& OpenDisputes::usual_solution() {
+  if (usual_solution_ == nullptr) usual_solution_ = &solver_.solve(usual_);
+  return *usual_solution_;
+}
+
+// The neighbourhood's rows as if every station were heard and sound.
+std::vector<Neighbourhood::Reading> OpenDisputes::heard_nearby(const Evidence& evidence) {
+  const solver::Solution& usual = usual_solution();
+  std::vector<Neighbourhood::Reading> readings;
+  readings.reserve(nearby_.rows().size());
+  for (const RowIndex row : nearby_.rows()) {
+    Neighbourhood::Reading& reading = readings.emplace_back();
+    if (evidence.is_witness(row, layout_)) {
+      reading.variance = evidence.problem.variances[row];
+    } else if (usual.used[row] != 0) {
+      reading.variance = usual_.variances[row];
+    }
+    if (readings.size() > nearby_.own_rows()) continue;
+    const Complex fitted_pu =
+        layout_.rows->evaluate_at_nodes(row, evidence.solution.voltages_pu, evidence.usually_open);
+    reading.fitted_pu = std::isnan(fitted_pu.real()) ? usual_.values_pu[row] : fitted_pu;
+  }
+  return readings;
+}
+
+// Too small a neighbourhood has a blunt yardstick, which anything would pass. So a pass counts only if the
+// rest of the grid would add little to the test, with the case's weights.
+void OpenDisputes::confirm_yardsticks(Trials& trials) {
+  const solver::Solution& usual = usual_solution();
+  std::vector<FaultSize> sizes;
+  for (std::size_t at = 0; at < trials.size(); ++at) {
+    Trial& trial = *trials[at];
+    const double enough = nearby_variance_factor * size_on_whole_grid(trial, usual_, usual).variance;
+    if (trial.yardstick_variance > enough && sizes.empty()) {
+      std::vector<Neighbourhood::Reading> readings;
+      for (const RowIndex row : nearby_.rows()) {
+        readings.push_back({.variance = usual.used[row] != 0 ? usual_.variances[row] : solver::absent,
+                            .fitted_pu = usual_.values_pu[row] - usual.residuals_pu[row]});
+      }
+      sizes = nearby_.measure({trials.begin(), trials.end()}, readings, usual_.branch_open);
+    }
+    if (trial.yardstick_variance <= enough || sizes[at].variance <= enough)
+      trial.outcome = Trial::Outcome::passed;
+  }
+  std::erase_if(trials, Trial::is_decided);
+}
+
+// For the trials of one station, or the one of a group. Leaves open those that need too much of the grid.
+void OpenDisputes::try_nearby(Trials trials, const Evidence& evidence) {
+  for (bool fits = nearby_.begin(trials.back()->stations); fits; fits = nearby_.grow()) {
+    std::vector<Neighbourhood::Reading> readings(nearby_.rows().size());
+    std::ranges::transform(nearby_.rows(), readings.begin(), [&](RowIndex row) -> Neighbourhood::Reading {
+      if (!evidence.is_witness(row, layout_)) return {};
+      const Complex residual_pu = evidence.solution.residuals_pu[row];
+      return {evidence.problem.variances[row], residual_pu, evidence.problem.values_pu[row] - residual_pu};
+    });
+    std::vector<FaultSize> sizes =
+        nearby_.measure({trials.begin(), trials.end()}, readings, evidence.problem.branch_open);
+    for (std::size_t at = 0; at < trials.size(); ++at) {
+      trials[at]->size = sizes[at];
+      if (is_cleared(sizes[at], trials[at]->sharpest_variance)) trials[at]->outcome = Trial::Outcome::passed;
+    }
+    std::erase_if(trials, Trial::is_decided);
+    if (trials.empty()) return;
+
+    sizes = nearby_.measure({trials.begin(), trials.end()}, heard_nearby(evidence), evidence.usually_open);
+    for (std::size_t at = 0; at < trials.size(); ++at) {
+      trials[at]->yardstick_variance = sizes[at].variance;
+      if (!trials[at]->passes()) trials[at]->outcome = Trial::Outcome::failed;
+    }
+    std::erase_if(trials, Trial::is_decided);
+    confirm_yardsticks(trials);
+    if (trials.empty()) return;
+  }
+}
+
 // An error e·h in the readings has the weight P = hᴴWh − gᴴCg, where g = HᴴWh and C is the state's
 // covariance. Then e = hᴴWr / P, with a variance of 1 / P.
-std::pair<Complex, double> OpenDisputes::error_in(const Trial& trial, const solver::Problem& problem,
-                                                  const solver::Solution& solution) const {
-  if (trial.stations.empty()) {
-    const ChannelIndex channel = trial.at_stake.front();
-    const double redundancy = solution.redundancies[channel];
-    if (redundancy < solver::redundancy_min) return {0, solver::absent};
-    return {solution.residuals_pu[channel] / redundancy, problem.variances[channel] / redundancy};
+FaultSize OpenDisputes::size_on_whole_grid(const Fault& fault, const solver::Problem& problem,
+                                           const solver::Solution& solution) const {
+  if (fault.stations.empty()) {
+    const double weight = 1 / problem.variances[fault.channel];
+    return FaultSize::of(weight, weight * solution.redundancies[fault.channel],
+                         weight * solution.residuals_pu[fault.channel]);
   }
-  std::vector<Complex> pull(layout_.rows->node_count());
+  std::vector<std::pair<NodeIndex, Complex>> pull;
   double weight = 0;
   Complex misfit;
-  for (const StationIndex station : trial.stations) {
+  for (const StationIndex station : fault.stations) {
     for (auto [channel, last] = layout_.channels_of(station); channel < last; ++channel) {
       if (solution.used[channel] == 0) continue;
-      // As fitted, since the readings' own noise would pass for a test of their common factor.
-      const Complex value_pu = problem.values_pu[channel] - solution.residuals_pu[channel];
-      const Complex weighted = value_pu / problem.variances[channel];
-      weight += std::norm(value_pu) / problem.variances[channel];
+      const Complex fitted_pu = problem.values_pu[channel] - solution.residuals_pu[channel];
+      const Complex weighted = fitted_pu / problem.variances[channel];
+      weight += std::norm(fitted_pu) / problem.variances[channel];
       misfit += std::conj(weighted) * solution.residuals_pu[channel];
       for (const solver::Term& term : layout_.rows->terms(channel)) {
-        if (term.applies(problem.branch_open)) pull[term.node] += std::conj(term.coefficient) * weighted;
+        if (term.applies(problem.branch_open))
+          pull.emplace_back(term.node, std::conj(term.coefficient) * weighted);
       }
     }
   }
-  std::vector<Complex> move = pull;
-  solver_.multiply_by_covariance(move);
-  const double whole_weight = weight;
-  for (std::size_t node = 0; node < pull.size(); ++node)
-    weight -= (std::conj(pull[node]) * move[node]).real();
-  if (!(weight > solver::redundancy_min * whole_weight)) return {0, solver::absent};
-  return {misfit / weight, 1 / weight};
+  return FaultSize::of(weight, weight - solver_.covariance_along(pull), misfit);
 }
 
-// Leaves the trials that aren't passed.
-void OpenDisputes::try_out(std::vector<Trial>& trials, const solver::Problem& problem,
-                           const Selection& selection) {
-  // A flagged reading is no witness.
-  solver::Problem rows = problem;
-  selection.for_each_demoted([&](RowIndex row) { rows.variances[row] = solver::absent; });
+void OpenDisputes::try_on_whole_grid(Trials trials, const Evidence& evidence) {
+  if (trials.empty()) return;
+  usual_solution_ = nullptr;
+  solver::Problem rows = evidence.problem;
+  evidence.selection.for_each_demoted([&](RowIndex row) { rows.variances[row] = solver::absent; });
   const solver::Solution& sound = solver_.solve(rows);
-  for (Trial& trial : trials) std::tie(trial.error, trial.variance) = error_in(trial, rows, sound);
-
-  const auto sharpest_variance = [&](const Trial& trial) {
-    if (trial.stations.empty()) return sharpest_variance_factor * problem.variances[trial.at_stake.front()];
-    const ChannelIndex voltage = layout_.meters[trial.at_stake.front()].voltage;
-    return voltage >= 0 ? sharpest_variance_factor * layout_.meters[voltage].variance_of(1) : 0;
-  };
-  std::erase_if(trials, [&](const Trial& trial) {
-    return is_cleared(trial.error, trial.variance, sharpest_variance(trial));
-  });
+  for (Trial* trial : trials) {
+    trial->size = size_on_whole_grid(*trial, rows, sound);
+    if (is_cleared(trial->size, trial->sharpest_variance)) trial->outcome = Trial::Outcome::passed;
+  }
+  std::erase_if(trials, Trial::is_decided);
   if (trials.empty()) return;
 
-  // With everything heard, these are the very same weights. So mending all ends every dispute.
   rows.values_pu = usual_.values_pu;
-  selection.for_each_demoted([&](RowIndex row) { rows.variances[row] = usual_.variances[row]; });
-  for (std::size_t branch = 0; branch < rows.branch_open.size(); ++branch) {
-    if (rows.branch_open[branch] <= usual_.branch_open[branch]) continue;
-    rows.branch_open[branch] = 0;
+  evidence.selection.for_each_demoted([&](RowIndex row) { rows.variances[row] = usual_.variances[row]; });
+  solver::for_each_difference(rows.branch_open, evidence.usually_open, [&](BranchIndex branch) {
     for (const ChannelIndex current : layout_.currents_on[branch])
       rows.variances[current] = usual_.variances[current];
-  }
-  const solver::Solution& whole = solver_.solve(rows);
-  std::erase_if(trials, [&](const Trial& trial) {
-    return is_cleared(trial.error, trial.variance,
-                      std::max(error_in(trial, rows, whole).second, sharpest_variance(trial)));
   });
+  rows.branch_open = evidence.usually_open;
+  const solver::Solution& whole = solver_.solve(rows);
+  for (Trial* trial : trials) {
+    trial->yardstick_variance = size_on_whole_grid(*trial, rows, whole).variance;
+    trial->outcome = trial->passes() ? Trial::Outcome::passed : Trial::Outcome::failed;
+  }
 }
 
-void OpenDisputes::flag(const Remembered& remembered, const solver::Problem& problem, Selection& selection) {
+void OpenDisputes::try_out(std::vector<Trial>& trials, const solver::Problem& problem,
+                           const solver::Solution& solution, const Selection& selection) {
+  Evidence evidence{problem, solution, selection, usual_.branch_open};
+  solver::for_each_flag(usual_.branch_open, 1, [&](BranchIndex branch) {
+    evidence.usually_open[branch] = problem.branch_open[branch];
+  });
+  Trials together;
+  for (Trial& trial : trials) {
+    const ChannelIndex voltage = layout_.meters[trial.at_stake.front()].voltage;
+    if (trial.stations.empty()) {
+      trial.sharpest_variance = sharpest_variance_factor * problem.variances[trial.channel];
+    } else if (voltage >= 0) {
+      trial.sharpest_variance = sharpest_variance_factor * layout_.meters[voltage].variance_of(1);
+    }
+    together.push_back(&trial);
+    // A station's own trial follows those of its channels. The unvouched stations come last, and are many.
+    if (!trial.stations.empty()) try_nearby(std::exchange(together, {}), evidence);
+  }
+  Trials open;
+  for (Trial& trial : trials) {
+    if (!Trial::is_decided(&trial)) open.push_back(&trial);
+  }
+  try_on_whole_grid(open, evidence);
+}
+
+void OpenDisputes::flag(const Remembered& remembered, const solver::Problem& problem,
+                        const solver::Solution& solution, Selection& selection) {
   // An open branch's current shows only that, and its finding keeps the dispute for later.
   const auto is_believed = [&](ChannelIndex channel) {
     const Meter& meter = layout_.meters[channel];
@@ -158,7 +268,6 @@ void OpenDisputes::flag(const Remembered& remembered, const solver::Problem& pro
   };
   std::vector<ChannelIndex> disputed;
   std::ranges::copy_if(remembered.disputed, std::back_inserter(disputed), is_believed);
-  // Once there are solves to be had, each dispute may as well have its trial.
   const bool tries = std::ranges::any_of(remembered.on_trial, is_believed);
   std::vector<Trial> trials = tries ? trials_for(disputed) : std::vector<Trial>();
   for (const ChannelIndex channel : tries ? std::vector<ChannelIndex>() : disputed)
@@ -166,12 +275,13 @@ void OpenDisputes::flag(const Remembered& remembered, const solver::Problem& pro
   // Too many for a pass over the grid each. A station's shared error shows in the channels at its edge.
   for (const StationIndex station : remembered.unvouched) {
     for (auto [channel, last] = layout_.channels_of(station); channel < last; ++channel) {
-      if (is_believed(channel)) trials.push_back({.at_stake = {channel}, .reason = Reason::untested});
+      if (is_believed(channel)) trials.push_back({{.channel = channel}, {channel}, Reason::untested});
     }
   }
   if (trials.empty()) return;
-  try_out(trials, problem, selection);
+  try_out(trials, problem, solution, selection);
   for (const Trial& trial : trials) {
+    if (trial.outcome == Trial::Outcome::passed) continue;
     std::vector<ChannelIndex> channels = trial.at_stake;
     for (auto [channel, last] = layout_.channels_of(layout_.owners[channels.front()]);
          trial.reason == Reason::untested && channel < last; ++channel) {

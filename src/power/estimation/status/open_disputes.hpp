@@ -2,7 +2,7 @@
 
 #include "estimation/readings.hpp"
 #include "estimation/selection.hpp"
-#include "solver/solver.hpp"
+#include "estimation/status/neighbourhood.hpp"
 
 namespace meridian::estimation {
 
@@ -15,20 +15,31 @@ class OpenDisputes {
   OpenDisputes(const Layout& layout, double model_error, Team& team);
 
   // Flags as `quarantined` the disputed channels that have had no such test. It flags as `untested` each
-  // unvouched station with a channel that hasn't. `problem` is the full solve's. It changes no solve.
-  void flag(const Remembered& remembered, const solver::Problem& problem, Selection& selection);
+  // unvouched station with a channel that hasn't. It is given the full solve, and changes no solve.
+  void flag(const Remembered& remembered, const solver::Problem& problem, const solver::Solution& solution,
+            Selection& selection);
 
  private:
   struct Trial;
+  struct Evidence;
+  using Trials = std::vector<Trial*>;
 
   [[nodiscard]] std::vector<Trial> trials_for(std::span<const ChannelIndex> disputed) const;
-  void try_out(std::vector<Trial>& trials, const solver::Problem& problem, const Selection& selection);
-  [[nodiscard]] std::pair<Complex, double> error_in(const Trial& trial, const solver::Problem& problem,
-                                                    const solver::Solution& solution) const;
+  void try_out(std::vector<Trial>& trials, const solver::Problem& problem, const solver::Solution& solution,
+               const Selection& selection);
+  const solver::Solution& usual_solution();
+  void try_nearby(Trials trials, const Evidence& evidence);
+  [[nodiscard]] std::vector<Neighbourhood::Reading> heard_nearby(const Evidence& evidence);
+  void confirm_yardsticks(Trials& trials);
+  void try_on_whole_grid(Trials trials, const Evidence& evidence);
+  [[nodiscard]] FaultSize size_on_whole_grid(const Fault& fault, const solver::Problem& problem,
+                                             const solver::Solution& solution) const;
 
   const Layout& layout_;
   solver::Problem usual_;  // Every row, with the case's values.
   solver::Solver solver_;
+  const solver::Solution* usual_solution_ = nullptr;  // While that is solver_'s last.
+  Neighbourhood nearby_;
 };
 
 // Another finding would hide these disputes. With one more for each, any estimate tells of all that stand.
