@@ -43,6 +43,8 @@ The prototype's 32 reversals came from estimators that woke and proposed an old 
 
 Late splits had the same race, since each estimator changed over when it heard that the others were ready. Each now names a slot from which it can serve a layout, and all take the third earliest. That replaced the wait for stragglers.
 
+That left a reversal in 4 of 80 seeds. Two estimators that had slept through a split could vote with only one or two of the others, and so never saw three offers. Each now also passes on the slot that it has found, and 160 seeds have no reversal. The other option was to put an estimator that serves an old layout behind the rest. We didn't build it: at every late split each would see itself fall behind one heartbeat before the others, and nobody would take those turns.
+
 Marked estimates can still go back when no estimator is sure and they hear the stores again at different moments, or when splits come faster than solvers are built. A correction keeps the state of the version before it, unless its maker is sure of another.
 
 ## What went wrong

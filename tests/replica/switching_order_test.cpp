@@ -154,8 +154,7 @@ struct SwitchingOrder : ::testing::TestWithParam<int> {
   CountingFeed feed{static_cast<std::uint64_t>(GetParam()), GetParam() % 2 == 0 ? 1ms : 15ms};
 };
 
-TEST_P(SwitchingOrder, EveryEstimateHasExactlyTheReportsThatAreDueWhileTwoMachinesFail) {
-  report_through_faults(feed, 2);
+void expect_exactly_the_due_reports(CountingFeed& feed) {
   std::ptrdiff_t last = 0, reversals = 0, inexact = 0, marked = 0;
   for (const CountingFeed::Estimate& estimate : feed.finish()) {
     reversals += estimate.has < std::exchange(last, estimate.has);
@@ -165,6 +164,32 @@ TEST_P(SwitchingOrder, EveryEstimateHasExactlyTheReportsThatAreDueWhileTwoMachin
   EXPECT_EQ(reversals, 0);
   EXPECT_EQ(inexact, 0);
   EXPECT_EQ(marked, 0);
+}
+
+TEST_P(SwitchingOrder, EveryEstimateHasExactlyTheReportsThatAreDueWhileTwoMachinesFail) {
+  report_through_faults(feed, 2);
+  expect_exactly_the_due_reports(feed);
+}
+
+TEST_P(SwitchingOrder, ReplicasThatSleptThroughASplitServeItThoughTheirLinksComeBackOneByOne) {
+  for (int count = 1; count < 1 << CountingFeed::splitting_bit; ++count) feed.report_for(1ms);
+  const std::vector<SimulatedHost*> sleepers = feed.some(Role::estimator, 2);
+  for (SimulatedHost* sleeper : sleepers) sleeper->freeze();
+  // Too briefly for their models' confirmation to lapse.
+  const Instant thaw = feed.cluster.world.now() + 1200ms;
+  feed.report_for(1ms);
+  feed.cluster.world.run_for(thaw - feed.cluster.world.now());
+  const SimulatedHost* unheard = *std::ranges::find_if(
+      feed.cluster.with(Role::estimator), [](const SimulatedHost* host) { return host->responsive(); });
+  for (SimulatedHost* sleeper : sleepers) {
+    feed.cluster.world.cut(*sleeper, *unheard);
+    feed.cluster.world.cut(*unheard, *sleeper);
+    sleeper->job_times["splits"] = 900ms;
+    sleeper->thaw();
+  }
+  feed.cluster.world.run_for(2s);
+  feed.cluster.world.mend_all();
+  expect_exactly_the_due_reports(feed);
 }
 
 TEST_P(SwitchingOrder, NoUnmarkedEstimateGoesBackOrLacksAnOldReportWhileMostMachinesFail) {

@@ -22,30 +22,52 @@ void PeerSolvers::set_own(const std::set<switching::Setting::Key>& built) {
     own.push_back({key.first, key.second, from_slot});
     has_news = true;
   }
-  for (agreement::Seat seat = 0; has_news && seat < agreement::replica_count; ++seat) {
-    if (seat != member_.peers().self()) host_.send(member_.seats().peer(seat), Built{own});
+  for (Offer& offer : own) {
+    const Slot majority_from = third_earliest(offer.key());
+    has_news |= std::exchange(offer.majority_from, majority_from) != majority_from;
   }
+  for (agreement::Seat seat = 0; has_news && seat < agreement::replica_count; ++seat) {
+    if (seat != member_.peers().self()) tell(seat);
+  }
+}
+
+// In line with the heartbeats, so that a replica which counts on this one has had its offers.
+void PeerSolvers::tell(agreement::Seat seat) {
+  host_.send_control(member_.seats().peer(seat), encode(Built{offers_[member_.peers().self()]}));
 }
 
 void PeerSolvers::on_link(node::Peer peer, bool is_up) {
   for (agreement::Seat seat = 0; seat < agreement::replica_count; ++seat) {
     if (seat == member_.peers().self() || member_.seats().peer(seat) != peer) continue;
-    is_up ? void(host_.send(peer, Built{offers_[member_.peers().self()]})) : offers_[seat].clear();
+    is_up ? tell(seat) : offers_[seat].clear();
   }
 }
 
-std::optional<Slot> PeerSolvers::first_slot_of(const switching::Setting::Key& key) const {
-  std::vector<Slot> slots;
-  std::optional<Slot> alone;
+const PeerSolvers::Offer* PeerSolvers::offer_of(agreement::Seat seat,
+                                                const switching::Setting::Key& key) const {
+  const auto offer = std::ranges::find(offers_[seat], key, &Offer::key);
+  return offer != offers_[seat].end() ? &*offer : nullptr;
+}
+
+Slot PeerSolvers::third_earliest(const switching::Setting::Key& key) const {
+  agreement::BySeat<Slot> slots{};
   for (agreement::Seat seat = 0; seat < agreement::replica_count; ++seat) {
-    const auto offer = std::ranges::find(offers_[seat], key, &Offer::key);
-    if (offer == offers_[seat].end()) continue;
-    slots.push_back(offer->from_slot);
-    if (seat == member_.peers().self() && offer->from_slot < member_.slot_at(-majority_patience))
-      alone = member_.slot_at(0s) + 1;
+    const Offer* offer = offer_of(seat, key);
+    slots[seat] = offer != nullptr ? offer->from_slot : no_slot;
   }
   std::ranges::sort(slots);
-  return std::ssize(slots) >= agreement::majority ? slots[agreement::majority - 1] : alone;
+  return slots[agreement::majority - 1];
+}
+
+std::optional<Slot> PeerSolvers::first_slot_of(const switching::Setting::Key& key) const {
+  Slot first = third_earliest(key);
+  for (agreement::Seat seat = 0; seat < agreement::replica_count; ++seat) {
+    if (const Offer* offer = offer_of(seat, key)) first = std::min(first, offer->majority_from);
+  }
+  if (first != no_slot) return first;
+  const Offer* own = offer_of(member_.peers().self(), key);
+  if (own != nullptr && own->from_slot < member_.slot_at(-majority_patience)) return member_.slot_at(0s) + 1;
+  return std::nullopt;
 }
 
 }  // namespace meridian::estimator
