@@ -76,9 +76,11 @@ std::optional<changes::Result> Cluster::commit_all(SimulatedHost& store,
 }
 
 archive::ArchiveReader Cluster::reader() {
-  return {site, [this](const site::NodeSpec& store) {
-            return std::make_unique<SimulatedStoreLink>(world, store.id);
-          }};
+  return {
+      site,
+      [this](const site::NodeSpec& store) { return std::make_unique<SimulatedStoreLink>(world, store.id); },
+      1,
+      {.wall = [this] { return world.now(); }, .steady = [this] { return world.now() - World::beginning; }}};
 }
 
 void Cluster::expect_archive_whole(Slot estimates_from, bool may_have_had_a_break) {

@@ -38,7 +38,7 @@ class Confirmations {
   site::SitePtr site_;
   std::vector<StationId> stations_;
   Window windows_a_run_;
-  Instant began_ = wall_clock();
+  Instant began_ = reader_.now();
   frames::Verifier verifier_;
 
   std::mutex mutex_;

@@ -7,13 +7,13 @@
 
 #include "archive/block_codec.hpp"
 #include "archive/bus_picker.hpp"
-#include "archive/deadline.hpp"
 #include "archive/messages.hpp"
 #include "archive/quorum.hpp"
 #include "archive/reader/parallel.hpp"
 #include "archive/reader/receipt_check.hpp"
 #include "archive/reader/unknown_spans.hpp"
 #include "archive/shards.hpp"
+#include "net/loop.hpp"
 #include "node/link_messages.hpp"
 #include "node/session.hpp"
 #include "site/history/history.hpp"
@@ -100,6 +100,8 @@ std::string assumption_of_joint_start(Instant time) {
       format_time(std::chrono::floor<std::chrono::seconds>(time)));
 }
 
+Clocks Clocks::of_this_machine() { return {wall_clock, net::steady_clock}; }
+
 Dial dial_with(const site::SitePtr& site, const Credential& credential) {
   return [site, tls = std::make_shared<const net::Tls>(credential)](const site::NodeSpec& store) {
     return std::make_unique<TlsLink>(*site, store, tls);
@@ -108,8 +110,8 @@ Dial dial_with(const site::SitePtr& site, const Credential& credential) {
 
 class ArchiveReader::State {
  public:
-  State(site::SitePtr site, Dial dial, int threads)
-      : site_(std::move(site)), dial_(std::move(dial)), threads_(threads) {}
+  State(site::SitePtr site, Dial dial, int threads, Clocks its_clocks)
+      : clocks(std::move(its_clocks)), site_(std::move(site)), dial_(std::move(dial)), threads_(threads) {}
 
   Completeness read(ListBlocks request, Batches batches, const OnFetched& visit,
                     const std::set<CellId>& cells = {}, UnknownSpans* unknown = nullptr,
@@ -164,12 +166,13 @@ class ArchiveReader::State {
   }
 
   void forget_failures() {
-    for (auto& [store, source] : sources_) source.resting = {};
+    for (auto& [store, source] : sources_) source.rests_until = Duration::min();
   }
 
   [[nodiscard]] const site::SitePtr& site() const { return site_; }
   [[nodiscard]] int threads() const { return threads_; }
 
+  const Clocks clocks;
   std::function<void()> checkpoint = [] {};
   std::function<void(const std::string&)> on_assumption = [](const std::string&) {};
   std::optional<NodeId> preferred;
@@ -179,7 +182,7 @@ class ArchiveReader::State {
   using Listings = std::map<NodeId, Listing>;
   struct Source {
     std::unique_ptr<StoreLink> link;
-    Deadline resting;
+    Duration rests_until = Duration::min();  // By the steady clock.
     std::string failure;
   };
 
@@ -187,13 +190,13 @@ class ArchiveReader::State {
   template <class Step>
   bool attempt_with(NodeId store, const Step& step) {
     Source& source = sources_[store];
-    if (!source.link && !source.resting.passed(wall_clock())) return false;
+    if (!source.link && clocks.steady() < source.rests_until) return false;
     try {
       if (!source.link) source.link = dial_(*site_->find_node(store));
       step(*source.link);
       return true;
     } catch (const Error& error) {
-      source = {nullptr, {wall_clock(), rest_after_failure}, error.what()};
+      source = {nullptr, clocks.steady() + rest_after_failure, error.what()};
       return false;
     }
   }
@@ -264,7 +267,7 @@ class ArchiveReader::State {
     // Those that fail use up time, so the rest may have to be asked again by themselves.
     listed_together_ = false;
     for (int round = 0; round < listing_rounds_max && !listed_together_; ++round) {
-      const auto started = std::chrono::steady_clock::now();
+      const Duration started = clocks.steady();
       listings.clear();
       gaps_.clear();
       ask_for_receipts(request, stores);
@@ -276,7 +279,7 @@ class ArchiveReader::State {
           listings[store] = std::move(*listing);
       }
       std::erase_if(stores, [&](NodeId store) { return !listings.contains(store); });
-      listed_together_ = std::chrono::steady_clock::now() - started <= listing_spread_max;
+      listed_together_ = clocks.steady() - started <= listing_spread_max;
     }
     if (patience_ == long_patience || is_covered(listings, {})) return listings;
     patience_ = long_patience;
@@ -487,12 +490,14 @@ class ArchiveReader::State {
   std::optional<BlockKey> visited_;  // A window that is listed again is taken up after this.
 };
 
-ArchiveReader::ArchiveReader(site::SitePtr site, Dial dial, int threads)
-    : state_(std::make_unique<State>(site, dial, threads)),
-      for_sightings_(std::make_unique<State>(site, dial, 1)),
-      aside_(std::make_unique<State>(std::move(site), std::move(dial), 1)) {}
+ArchiveReader::ArchiveReader(site::SitePtr site, Dial dial, int threads, const Clocks& clocks)
+    : state_(std::make_unique<State>(site, dial, threads, clocks)),
+      for_sightings_(std::make_unique<State>(site, dial, 1, clocks)),
+      aside_(std::make_unique<State>(std::move(site), std::move(dial), 1, clocks)) {}
 
 ArchiveReader::~ArchiveReader() = default;
+
+Instant ArchiveReader::now() const { return state_->clocks.wall(); }
 
 std::map<NodeId, Bytes> ArchiveReader::ask(const std::map<NodeId, Bytes>& requests, Patience patience) {
   return state_->ask(requests, patience == Patience::brief ? short_patience : long_patience);

@@ -54,6 +54,14 @@ class StoreLink {
 };
 using Dial = std::function<std::unique_ptr<StoreLink>(const site::NodeSpec& store)>;
 
+// A reader has no other source of time, so one in the seeded simulation replays however slowly that runs.
+struct Clocks {
+  std::function<Instant()> wall;
+  std::function<Duration()> steady;
+
+  static Clocks of_this_machine();
+};
+
 // Over TLS, as a user or a gateway.
 Dial dial_with(const site::SitePtr& site, const Credential& credential);
 
@@ -76,7 +84,9 @@ enum class Batches : std::uint8_t { whole_windows, small };
 // worst, never an exception. A visitor may throw to stop the read.
 class ArchiveReader {
  public:
-  ArchiveReader(site::SitePtr site, Dial dial, int threads = 1);  // `threads` decompress.
+  // `threads` decompress.
+  ArchiveReader(site::SitePtr site, Dial dial, int threads = 1,
+                const Clocks& clocks = Clocks::of_this_machine());
   ~ArchiveReader();
 
   // Each call has the blocks of one or more whole windows, by window and then station, and calls come in
@@ -134,6 +144,7 @@ class ArchiveReader {
 
   [[nodiscard]] const site::SitePtr& site() const;
   [[nodiscard]] int threads() const;
+  [[nodiscard]] Instant now() const;
 
  private:
   [[nodiscard]] OnFetched decoding_for(OnBlocks visit) const;

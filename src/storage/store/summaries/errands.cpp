@@ -50,14 +50,20 @@ Errands::~Errands() {
   thread_.join();
 }
 
-archive::Dial Errands::dial(std::set<NodeId> stores) {
-  return [this, stores = std::move(stores)](const site::NodeSpec& store) {
+archive::ArchiveReader Errands::reader(site::SitePtr site, std::set<NodeId> stores) {
+  auto dial = [this, stores = std::move(stores)](const site::NodeSpec& store) {
     if (!stores.contains(store.id)) throw Error("{} is away", store.name);
     return std::make_unique<Link>(*this, store.id);
   };
+  return {std::move(site),
+          std::move(dial),
+          1,
+          {.wall = [this] { return steady_zero_ + host_.steady_time(); },
+           .steady = [this] { return host_.steady_time(); }}};
 }
 
-void Errands::run(node::Worker& worker, std::function<void()> task, std::function<void()> done) {
+void Errands::run(Instant now, node::Worker& worker, std::function<void()> task, std::function<void()> done) {
+  steady_zero_ = now - host_.steady_time();
   worker_ = &worker;
   task_ = std::move(task);
   done_ = std::move(done);

@@ -35,7 +35,7 @@ class Errands {
   Errands& operator=(const Errands&) = delete;
 
   // One at a time. The task may throw Error, which is logged.
-  void run(node::Worker& worker, std::function<void()> task, std::function<void()> done);
+  void run(Instant now, node::Worker& worker, std::function<void()> task, std::function<void()> done);
   void on_reply(NodeId store, const ErrandReply& reply);
   void on_link_down(NodeId store);
   void on_tick();
@@ -43,7 +43,7 @@ class Errands {
   [[nodiscard]] bool is_backed_up(NodeId store) const { return unanswered_.contains(store); }
 
   // For the task.
-  archive::Dial dial(std::set<NodeId> stores);
+  archive::ArchiveReader reader(site::SitePtr site, std::set<NodeId> stores);
   [[nodiscard]] std::uint64_t failures() const { return failures_; }  // Requests that got no proper reply.
 
  private:
@@ -71,6 +71,7 @@ class Errands {
 
   // These belong to the task while it runs.
   std::function<void()> task_;
+  Instant steady_zero_;  // The cluster's time when the steady clock read 0, as the task began.
   std::vector<Request> outbox_;
   std::multimap<std::uint64_t, Bytes> inbox_;
   std::uint64_t last_link_ = 0, awaited_link_ = 0, failures_ = 0;

@@ -36,7 +36,7 @@ SummaryMaker::SummaryMaker(const SummarySite& site, Family family, const archive
       sealed_until_(sealed_until),
       unverified_(std::move(unverified)),
       stores_(stores_heard(currency)),
-      reader_(site.site, errands.dial(stores_)),
+      reader_(errands.reader(site.site, stores_)),
       failures_at_start_(errands.failures()) {
   reader_.prefer(self);
 }

@@ -33,7 +33,7 @@ SummaryRound::SummaryRound(const Setting& setting, Family family, FamilyProgress
       files_(files),
       holdings_(holdings),
       host_(host),
-      reader_(setting.site->site, errands.dial(setting.stores)),
+      reader_(errands.reader(setting.site->site, setting.stores)),
       unkept_(setting.retention.without_summaries),
       sealed_until_(sealed_before(site_, family, setting.now)) {}
 

@@ -239,7 +239,7 @@ void Summaries::run_round(Instant now, bool makes_only_overdue) {
   is_busy_ = true;
   const auto unfinished = std::make_shared<std::set<Family>>();
   errands_.run(
-      worker(),
+      now, worker(),
       [this, setting, due, unfinished] {
         for (const Family family : due) {
           SummaryRound round(setting, family, progress_.at(family), errands_, files_, holdings_, host_);
