@@ -36,3 +36,9 @@ We first remembered slowness for 1 s. With each store slow for a random 15% of t
 At first a station that said its spool was half full always went first. A few liars could then have taken all of the credit, so the others now go first in every fourth interval.
 
 Gathering for 200 ms made a loop of its own. Most intervals then had no answer from the stores, which counted as no lag, so backfill's credit grew while they were behind. The last answer's lag now stands until the next.
+
+## A concentrator says when its saves are slow
+
+With two thirds of the bandwidth that they need, the stores leave some frames unanswered for over 1.5 s. A station then took its path for bad and an idle spare for good, although both use the same stores. Each move costs configurations, lists of stations and resends, and on one seed the messages to the estimators rose by 11%, where the test allows 10%. We had taken that bug for fixed because twelve seeds passed.
+
+A concentrator now calls itself `not saving` to its stations for a second after any live frame took a second to save. All then say so together, and stations treat that as a shared trouble. On seeds 1 to 5, the lists of stations sent during the shortage fell from 210, 90, 135, 45 and 100 to 60, 25, 15, 30 and 0. The cost is that backfill waits for that second too.

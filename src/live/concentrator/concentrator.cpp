@@ -506,11 +506,12 @@ class Concentrator final : public node::Node {
                 station, lost);
   }
 
-  void begin_interval(Station& station, Instant now) const {
+  void begin_interval(Station& station, Instant now) {
     station.top_up(station.link ? station.link->resends.credit : 0);
     if (station.link)
-      station.link->begin_interval(
-          state(feed_.reaches_a_cell_of(station.id, now), intake_.replicator().can_save(station.id)));
+      station.link->begin_interval(state(
+          feed_.reaches_a_cell_of(station.id, now),
+          intake_.replicator().can_save(station.id) && !intake_.saver().tempo().is_behind_with_saving()));
   }
 
   [[nodiscard]] ConcentratorState state(bool forwarding, bool saving) const {

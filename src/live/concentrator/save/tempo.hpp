@@ -26,8 +26,13 @@ class Tempo {
                          (latest_wake > starved_wake && (live_frames_late || slowest_save_ > missed_save));
     starved_share_ += ((starved ? 1 : 0) - starved_share_) / 32;
     sheds_ = starved_share_ > (sheds_ ? 0.1 : 0.5);
+    intervals_behind_ = slowest_save_ > overdue_save ? behind_intervals : std::max(intervals_behind_ - 1, 0);
     slowest_save_ = {};
   }
+
+  // Stations are told so before they notice it. Otherwise each would take its idle spare for a better path,
+  // and a fleet whose stores are slow would keep moving between concentrators.
+  [[nodiscard]] bool is_behind_with_saving() const { return intervals_behind_ > 0; }
 
   // Where the stores are short of processor time too, they are slow in turn, and stand-ins only add to it.
   [[nodiscard]] Duration stores_patience() const { return sheds_ ? 300ms : archive::usual_patience; }
@@ -41,10 +46,13 @@ class Tempo {
  private:
   static constexpr Duration starved_wake = 4ms;
   static constexpr Duration missed_save = 100ms;
+  static constexpr Duration overdue_save = 1s;
+  static constexpr int behind_intervals = 1s / wire::link_receipt_interval;
 
   Duration slowest_save_{};
   double starved_share_ = 0;  // Of the last 1.5 s or so.
   bool sheds_ = false;
+  int intervals_behind_ = 0;
 };
 
 }  // namespace meridian::concentrator
