@@ -57,6 +57,40 @@ TEST_F(RecentMove, IsNoneAfterAnHourWithNoEstimate) {
   EXPECT_LT(watch(estimator, 2, 0.1).sigma_pu, 0.003);
 }
 
+TEST_F(RecentMove, CannotVouchForABusThatIsFirstSeenLaterUntilItHasBeenWatched) {
+  StateEstimator estimator(model_, testing::steady);
+  Readings readings = sketch_.read(*model_, time_);
+  readings.stations[1] = {};
+  estimator.estimate(readings);
+  EXPECT_GT(watch(estimator, 3, 0).sigma_pu, 0.1);
+  EXPECT_LT(watch(estimator, 1, 0).sigma_pu, 0.003);
+}
+
+// Only the signed station reads the line, and nothing stands behind it. So the far end feeds a short circuit
+// alone, the station reads just what it does in a sag of the whole grid, and the far bus doesn't seem to
+// move.
+TEST(RecentSag, IsCoveredAtABusThatOnlyACurrentShows) {
+  testing::Sketch sketch({1, std::polar(1.0, 0.02)});
+  const grid::BranchIndex line = sketch.line(0, 1);
+  sketch.station(grid::Signing::ed25519);
+  sketch.voltage(0);
+  sketch.current(0, line);
+  sketch.draft.network.generators[1].in_service = true;
+  const grid::ModelPtr model = testing::without_limits(sketch.draft);
+  StateEstimator estimator(model, testing::steady);
+  const auto far_bus = [&](Duration time, double factor) {
+    Readings readings = sketch.read(*model, 1h + time);
+    for (Complex& value_pu : readings.values_pu) value_pu *= std::polar(factor, 0.3 * to_seconds(time));
+    return estimator.estimate(readings).buses[1];
+  };
+  for (Duration time{}; time < 2s; time += 100ms) EXPECT_LT(far_bus(time, 1).sigma_pu, 0.003);
+  for (Duration time = 2s; time < 7s; time += 100ms) {
+    const BusState bus = far_bus(time, 0.9);
+    EXPECT_EQ(bus.status, BusStatus::unchecked);
+    EXPECT_GT(6 * bus.sigma_pu, 0.15) << "it may really be as high as it was, and higher";
+  }
+}
+
 TEST_F(RecentMove, IsKnownToTheSolverOfAModelWithAnotherBranch) {
   StateEstimator first(model_, testing::steady);
   watch(first, 5, 0);

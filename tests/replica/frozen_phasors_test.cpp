@@ -68,14 +68,14 @@ class FrozenPhasors : public ::testing::TestWithParam<int> {
     if (frame >= hang.gap_from && frame < hang.gap_until) unusable = estimation::Reason::no_frame;
   }
 
-  void play(std::vector<Hang> hangs, estimation::BusStatus worst_judged);
+  void play(std::vector<Hang> hangs);
 
   std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
   grid::ModelPtr model_ = draw_model();
   simulation::World world_{model_, {}, {.seed = random_(), .start = testing::trial_start}};
 };
 
-void FrozenPhasors::play(std::vector<Hang> hangs, estimation::BusStatus worst_judged) {
+void FrozenPhasors::play(std::vector<Hang> hangs) {
   testing::SignedDevices devices(world_, [&](StationId) { return draw(1, 3) == 1; });
   std::array<std::optional<Replica>, 5> replicas;
   const int all_restart = draw(0, frames - 1);
@@ -105,7 +105,7 @@ void FrozenPhasors::play(std::vector<Hang> hangs, estimation::BusStatus worst_ju
       const estimation::BusState& bus = state.buses[index];
       const double error_pu = std::abs(bus.voltage_pu - step * snapshot.voltages_pu[index]);
       outside += error_pu > std::fmin(bus.bound_pu, bus.loose_bound_pu) ? 1 : 0;
-      wrong += bus.status <= worst_judged && error_pu > std::max(0.01, 6 * bus.sigma_pu);
+      wrong += bus.status <= estimation::BusStatus::unchecked && error_pu > std::max(0.01, 6 * bus.sigma_pu);
       anchored += bus.status == estimation::BusStatus::anchored ? 1 : 0;
     }
   }
@@ -114,13 +114,10 @@ void FrozenPhasors::play(std::vector<Hang> hangs, estimation::BusStatus worst_ju
   EXPECT_GT(anchored, 2 * frames);
 }
 
-TEST_P(FrozenPhasors, BreakNoBoundAndLeaveNoTrustedValueWrong) {
-  play(draw_hangs(), estimation::BusStatus::unchecked);
-}
+TEST_P(FrozenPhasors, BreakNoBoundAndLeaveNoTrustedValueWrong) { play(draw_hangs()); }
 
 // The two agree with each other. What only the unsigned one shows is then any one liar's word.
 TEST_P(FrozenPhasors, AreNoWitnessForAnUnsignedNeighbourThatReturnsFrozenToo) {
-  constexpr int known_wrong_seed = 24;  // An `unchecked` sigma falls short there: see the README's open bugs.
   const auto owner = [&](const grid::Channel& one) -> const grid::Station& {
     return model_->stations[one.station];
   };
@@ -129,9 +126,7 @@ TEST_P(FrozenPhasors, AreNoWitnessForAnUnsignedNeighbourThatReturnsFrozenToo) {
       return one.branch >= 0 && one.branch == own.branch && !owner(one).is_signed();
     });
     if (!owner(own).is_signed() || other == model_->channels.end()) continue;
-    return play(
-        {{own.station, ~0ULL, 100, 130, 200, 240}, {other->station, ~0ULL, 100, 130, 200, 240}},
-        GetParam() == known_wrong_seed ? estimation::BusStatus::checked : estimation::BusStatus::unchecked);
+    return play({{own.station, ~0ULL, 100, 130, 200, 240}, {other->station, ~0ULL, 100, 130, 200, 240}});
   }
   FAIL() << "no signed station has an unsigned neighbour";
 }

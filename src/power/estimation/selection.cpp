@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "estimation/limits.hpp"
+
 namespace meridian::estimation {
 namespace {
 
@@ -44,17 +46,25 @@ bool Selection::is_accused(RowIndex row) const {
   return standings_[row] != Standing::used && (accusations & bit(reasons_[row])) != 0;
 }
 
-int Selection::accused_stations() const {
+bool Selection::are_lies_widespread() const {
+  const int enough = widespread_liars(layout_->model->stations.size());
+  return accused_stations(enough) >= enough;
+}
+
+int Selection::accused_stations(int enough) const {
+  constexpr RowIndex stretch = 512;
   int count = 0;
   const std::vector<ChannelIndex>& firsts = layout_->first_channels;
   auto next_station = firsts.begin();  // A station's channels are consecutive.
-  for_each_demoted([&](RowIndex row) {
-    if (row < *next_station || !layout_->is_channel(row) || standings_[row] == Standing::missing ||
-        !is_accused(row))
-      return;
-    while (*next_station <= row) ++next_station;
-    ++count;
-  });
+  for (RowIndex first = 0; first < layout_->channel_count && count < enough; first += stretch) {
+    const auto some = std::span(standings_).subspan(first, std::min(stretch, layout_->channel_count - first));
+    solver::for_each_set(std::as_bytes(some), [&](RowIndex place) {
+      const RowIndex row = first + place;
+      if (row < *next_station || standings_[row] == Standing::missing || !is_accused(row)) return;
+      while (*next_station <= row) ++next_station;
+      ++count;
+    });
+  }
   return count;
 }
 

@@ -55,7 +55,9 @@ class Selection {
   [[nodiscard]] bool was_delivered(RowIndex row) const;
   // It is taken for a lie: other stations contradict it, or history does.
   [[nodiscard]] bool is_accused(RowIndex row) const;
-  [[nodiscard]] int accused_stations() const;  // Those with such a channel.
+  // Those with such a channel. It may stop counting once there are `enough`.
+  [[nodiscard]] int accused_stations(int enough = std::numeric_limits<int>::max()) const;
+  [[nodiscard]] bool are_lies_widespread() const;
   [[nodiscard]] BranchState branch(BranchIndex branch) const { return branches_[branch]; }
   [[nodiscard]] bool closed(BranchIndex branch) const { return branches_[branch] == BranchState::closed; }
   [[nodiscard]] bool as_modelled(BranchIndex branch) const { return branches_[branch] == modelled(branch); }

@@ -503,7 +503,7 @@ void FullSolve::blame_in_rounds(std::span<const Complex> values_pu, SignedSolve&
     if (suspects.empty() && far.empty()) return;
 
     const Selection before = selection;
-    lies_are_widespread_ = selection.accused_stations() >= widespread_liars(layout_.model->stations.size());
+    lies_are_widespread_ = selection.are_lies_widespread();
     if (solves_ < solves_max) {
       // Where branches have opened, others that nothing measures may have too. Readings wait for those.
       const auto is_disturbed = [&](RowIndex row) { return disturbed()[layout_.rows->bus_of(row)] != 0; };

@@ -220,8 +220,7 @@ bool InjectionTest::exclude_liars(const Evidence& evidence, Selection& selection
   }
   find_excesses(evidence, selection, model_.firm_rows, static_cast<int>(model_.rows.size()));
   // A moved tap or an unmetered trip also gets a reading or two accused, and leaves an excess beside them.
-  const bool lies_are_widespread =
-      selection.accused_stations() >= widespread_liars(layout_.model->stations.size());
+  const bool lies_are_widespread = selection.are_lies_widespread();
   const auto is_accused = [&](ChannelIndex channel) { return selection.is_accused(channel); };
   for (Excess& excess : excesses_) {
     excess.beside_liars = lies_are_widespread && !excess.excusable && !excess.like_a_fault &&

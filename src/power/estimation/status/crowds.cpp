@@ -180,7 +180,7 @@ void Crowds::find(const Evidence& evidence, const Selection& selection, Team& te
   least_sigmas_pu_.clear();
   near_crowds_.assign(layout_.bus_count, 0);
   has_pockets_ = false;
-  if (selection.accused_stations() < 2) {
+  if (selection.accused_stations(2) < 2) {
     has_pockets_ = !evidence.absurd.empty() || has_set_aside(selection);
     return mark_adrift(evidence, selection);
   }

@@ -1,7 +1,9 @@
 #include "estimation/status/recent_moves.hpp"
 
 #include <unordered_map>
+#include <utility>
 
+#include "estimation/signed/signed_state.hpp"
 #include "estimation/state_estimator.hpp"
 
 namespace meridian::estimation {
@@ -15,8 +17,12 @@ constexpr float anchored_move_min_pu = 0.005F;  // So that noise widens no ancho
 constexpr float peak_fading_s = 5;
 constexpr float peak_share = 0.75;
 
+// A short circuit that the far end of a line feeds drags the metered end down too, and then shows no move.
+constexpr float sigmas_in_a_sag = 3;
+
 constexpr float first_look_s = 0.25F;
-constexpr float settling_s = 1;  // Until then, the usual voltage is the plain mean.
+constexpr std::uint8_t first_looks = 3;  // By then a frozen reading has been seen to repeat.
+constexpr float settling_s = 1;          // Until then, the usual voltage is the plain mean.
 constexpr float averaging_s = 60;
 // A move is believed at this rate, which is above a daily load curve's, or with this time constant if that is
 // quicker.
@@ -129,8 +135,23 @@ void RecentMoves::find_frames(const Selection& selection, std::span<const BusSta
   }
 }
 
+// Time can't check a value that has no past to go by, or only a far vaguer one. That holds for all at a
+// solver's first timestamp, and for a slow link's buses in every correction, and nothing would then be left
+// to use.
+bool RecentMoves::is_too_new(BusIndex bus, Instant time) const {
+  const Usual& usual = usual_[bus];
+  // While others lie, a value that jumps about takes a few timestamps to show that.
+  if (is_attacked_ && usual.watched_s < first_look_s) return true;
+  if (usual.sharp_looks == first_looks || last_ == Instant::min() ||
+      (time <= last_ && usual.sharp_looks == 0))
+    return false;
+  return is_sharp(bus) || usual.watched_s == 0;
+}
+
+bool RecentMoves::is_sharp(BusIndex bus) const { return narrow_sigmas_pu_[bus] <= anchored_sigma_max_pu; }
+
 void RecentMoves::widen(Instant time, const Selection& selection, std::span<BusState> buses) {
-  is_attacked_ = selection.accused_stations() >= 2;
+  is_attacked_ = selection.accused_stations(2) >= 2;
   find_frames(selection, buses);
   const float gap_s = gap_s_before(time);
   const float fading = std::exp(-gap_s / peak_fading_s);
@@ -139,16 +160,19 @@ void RecentMoves::widen(Instant time, const Selection& selection, std::span<BusS
     narrow_sigmas_pu_[bus] = static_cast<float>(state.sigma_pu);
     if (!widens_ || !may_cover_a_move(state.status)) continue;
     const Usual& usual = usual_[bus];
-    // While others lie, a value that jumps about takes a few timestamps to show that.
-    if (is_attacked_ && state.status == BusStatus::unchecked && usual.watched_s < first_look_s)
-      state.sigma_pu =
-          std::max(state.sigma_pu, std::fmin(state.loose_bound_pu / alarm_sigmas, observable_sigma_max_pu));
+    const bool is_unchecked = state.status == BusStatus::unchecked;
+    if (is_unchecked && is_too_new(bus, time)) {
+      const double error_pu = std::fmin(state.loose_bound_pu, furthest_from(state.voltage_pu));
+      state.sigma_pu = std::max(state.sigma_pu, error_pu / alarm_sigmas);
+    }
     if (usual.watched_s == 0) continue;
     const Frame& frame = frames_[frame_of_[bus]];
     float move_pu = move_of(bus, state, frame.factor);
     move_pu *= std::max(0.0F, 1 - believed_share(move_pu, gap_s));
     if (is_attacked_) move_pu = std::max(move_pu, peak_share * fading * usual.peak_pu);
-    const double sigma_pu = move_pu / sigmas_in_a_move + frame.sigma_pu;
+    double sigma_pu = move_pu / sigmas_in_a_move + frame.sigma_pu;
+    if (is_unchecked && !ties_.is_read(bus))
+      sigma_pu += std::max(0.0F, 1 - length_of(frame.factor)) / sigmas_in_a_sag;
     const bool is_slight = state.status == BusStatus::anchored && move_pu < anchored_move_min_pu;
     if (is_slight || sigma_pu <= narrow_sigmas_pu_[bus]) continue;
     state.sigma_pu = std::max(state.sigma_pu, sigma_pu);
@@ -161,7 +185,7 @@ void RecentMoves::widen(Instant time, const Selection& selection, std::span<BusS
 void RecentMoves::remember(Instant time, std::span<const BusState> buses) {
   if (time <= last_) return;
   const float gap_s = gap_s_before(time);
-  last_ = time;
+  const std::uint8_t looks = std::exchange(last_, time) == Instant::min() ? first_looks : 1;
   const float fading = std::exp(-gap_s / peak_fading_s);
   const Phasor turn = turn_of(reached_, buses);
   std::vector<Phasor> carried;
@@ -174,9 +198,11 @@ void RecentMoves::remember(Instant time, std::span<const BusState> buses) {
     // Size and angle are averaged apart, or the mean of an island that slips would come to nothing.
     const float share = gap_s / std::max(gap_s, std::min(usual_[reference].watched_s + gap_s, averaging_s));
     const float size = length_of(factor);
+    const float size_share =
+        usual_[reference].watched_s < settling_s ? share : std::min(share, gap_s / averaging_s);
     const Phasor direction = turn + share * (factor / size - turn);
-    carried.push_back(std::norm(direction) > 0 ? direction * (1 + share * (size - 1)) / length_of(direction)
-                                               : factor);
+    carried.push_back(
+        std::norm(direction) > 0 ? direction * (1 + size_share * (size - 1)) / length_of(direction) : factor);
   }
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     Usual& usual = usual_[bus];
@@ -189,6 +215,7 @@ void RecentMoves::remember(Instant time, std::span<const BusState> buses) {
       if (usual.watched_s > 0) usual.peak_pu = std::max(usual.peak_pu, move_pu);
       usual.watched_s = std::min(usual.watched_s + gap_s, averaging_s);
       usual.voltage_pu += std::min({gap_s / usual.watched_s, most, 1.0F}) * miss_pu;
+      if (usual.sharp_looks < first_looks && is_sharp(bus)) usual.sharp_looks += looks;
     }
     usual.voltage_pu *= carried[frame_of_[bus]];
   }
@@ -197,7 +224,7 @@ void RecentMoves::remember(Instant time, std::span<const BusState> buses) {
 std::vector<LearntSteps::Bus> RecentMoves::learnt() const {
   std::vector<LearntSteps::Bus> learnt;
   learnt.reserve(usual_.size());
-  for (const auto& [voltage_pu, watched_s, peak_pu] : usual_)
+  for (const auto& [voltage_pu, watched_s, peak_pu, sharp_looks] : usual_)
     learnt.push_back({layout_.model->network.buses[learnt.size()].number, voltage_pu.real(),
                       voltage_pu.imag(), watched_s, peak_pu});
   return learnt;
@@ -220,6 +247,7 @@ void RecentMoves::adopt(std::span<const LearntSteps::Bus> learnt, Instant time) 
                           other->watched_s >= 0 && other->watched_s <= averaging_s;
     usual_[at] =
         is_sound ? Usual{{other->real_pu, other->imaginary_pu}, other->watched_s, other->peak_pu} : Usual{};
+    if (usual_[at].watched_s > 0) usual_[at].sharp_looks = first_looks;
   }
   last_ = time;
 }

@@ -32,7 +32,8 @@ class RecentMoves {
   struct Usual {
     Phasor voltage_pu;
     float watched_s = 0;
-    float peak_pu = 0;  // Its largest move of the last seconds, fading.
+    float peak_pu = 0;             // Its largest move of the last seconds, fading.
+    std::uint8_t sharp_looks = 0;  // Timestamps at which it had a narrow sigma, up to the first few.
   };
   // What a confirmed bus gives the buses that are seen from it.
   struct Frame {
@@ -48,6 +49,8 @@ class RecentMoves {
   [[nodiscard]] Phasor turn_of(std::span<const BusIndex> some, std::span<const BusState> buses) const;
   [[nodiscard]] bool has_history(BusIndex bus, const BusState& state) const;
   [[nodiscard]] bool is_reference(BusIndex bus, const BusState& state, BusStatus status) const;
+  [[nodiscard]] bool is_too_new(BusIndex bus, Instant time) const;
+  [[nodiscard]] bool is_sharp(BusIndex bus) const;
   [[nodiscard]] float move_of(BusIndex bus, const BusState& state, Phasor factor) const;
   [[nodiscard]] float gap_s_before(Instant time) const;
 

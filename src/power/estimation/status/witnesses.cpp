@@ -205,7 +205,7 @@ void Witnesses::summon(const solver::Problem& problem, const Selection& selectio
   };
   selection.for_each_switched(silence_ends);
   solver::for_each_difference(selection.words().open, layout_.words.open, silence_ends);
-  lies_are_widespread_ = selection.accused_stations() >= widespread_liars(station_count);
+  lies_are_widespread_ = selection.are_lies_widespread();
   std::ranges::fill(outcomes_, Outcome::unheard);
 }
 

@@ -95,7 +95,7 @@ void HiddenSplits::find(const Yards& yards, const Selection& selection, std::spa
   exposed_.assign(layout_.bus_count, 0);
   unread_.assign(layout_.bus_count, 0);
   unconfirmed_.assign(2 * layout_.branches.size(), 0);
-  lies_are_widespread_ = selection.accused_stations() >= widespread_liars(layout_.model->stations.size());
+  lies_are_widespread_ = selection.are_lies_widespread();
   std::vector<BusIndex> shaky;
   for (const BusIndex bus : yards.buses()) {
     if (examine(bus, yards, selection, values_pu, solution)) shaky.push_back(bus);
