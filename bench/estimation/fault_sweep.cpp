@@ -98,26 +98,42 @@ class Sweep {
     if (gap != long_gap) estimator_.estimate(snapshot_after(long_gap, quiet_, slot - 2).readings);
     estimator_.estimate(snapshot_after(gap, quiet_, slot - 1).readings);
     Snapshot snapshot = snapshot_after(gap, world, slot);
-    exact_pu_.clear();
-    const simulation::Moment moment = world.at(slot);
-    for (const simulation::Flow::Signal& signal : moment.flow->channels)
-      exact_pu_.push_back(moment.value_of(signal));
+    exact_pu_ = exact_readings(world, slot);
+    sound_pu_ = exact_readings(quiet_, slot);
     return snapshot;
   }
 
-  // The squared distance, in sigmas, from the readings without their noise to the nearest that a sound grid
-  // could give. No test, even one that knew what to look for, can expect a higher score.
-  double trace_of_fault() {
+  static std::vector<Complex> exact_readings(const simulation::World& world, Slot slot) {
+    std::vector<Complex> values_pu;
+    const simulation::Moment moment = world.at(slot);
+    for (const simulation::Flow::Signal& signal : moment.flow->channels)
+      values_pu.push_back(moment.value_of(signal));
+    return values_pu;
+  }
+
+  // The score of the best test that there is: one that knows what the fault adds to the residuals, and looks
+  // for just that in these very readings. It is the square of a number of sigmas.
+  double trace_of_fault(std::span<const Complex> read_pu) {
     const Selection everything(layout_);
     Weights weights(layout_, {.flow = EstimatorOptions{}.model_error});
     solver::Problem problem(*layout_.rows);
     weights.measure_flows(everything, exact_pu_);
     weights.fill(everything, exact_pu_, problem);
-    const solver::Solution& solution = solver_.solve(problem);
-    double sum = 0;
-    for (RowIndex row = 0; row < layout_.rows->size(); ++row)
-      sum += std::norm(solution.residuals_pu[row]) / problem.variances[row];
-    return sum;
+    const auto residuals_of = [&](std::span<const Complex> values_pu) {
+      for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+        if (problem.variances[channel] != solver::absent)
+          problem.values_pu[channel] = values_pu[channel] - sound_pu_[channel];
+      }
+      const auto& residuals_pu = solver_.solve(problem).residuals_pu;
+      return std::vector(residuals_pu.begin(), residuals_pu.end());
+    };
+    const std::vector<Complex> of_fault = residuals_of(exact_pu_), as_read = residuals_of(read_pu);
+    double along = 0, weight = 0;
+    for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
+      along += (std::conj(of_fault[row]) * as_read[row]).real() / problem.variances[row];
+      weight += std::norm(of_fault[row]) / problem.variances[row];
+    }
+    return weight > 0 ? square(along) / weight : 0;
   }
 
   // A meter that saw a flow on the branch sees it go, whether or not any equation fails.
@@ -223,7 +239,7 @@ class Sweep {
     const bool beside = !named && of_branch && any_finding([&](const Finding& finding) {
       return is_beside(finding, culprit.index);
     });
-    const double trace = named ? 0 : trace_of_fault();
+    const double trace = named ? 0 : trace_of_fault(snapshot.readings.values_pu);
     const bool traceless = trace < alarm_score && !(of_branch && lost_a_measured_flow(culprit.index));
     ++(named ? tally_.named : beside ? tally_.beside : traceless ? tally_.traceless : tally_.missed);
     tally_.outside += score.outside_bound > 0 ? 1 : 0;
@@ -273,6 +289,7 @@ class Sweep {
   simulation::World quiet_;
   Instant time_;
   std::vector<Complex> exact_pu_;  // By channel: the readings of the case in hand, without noise.
+  std::vector<Complex> sound_pu_;  // The same without its fault.
   Tally tally_;
 };
 

@@ -194,10 +194,10 @@ class CellCheck {
           std::abs(y.ff * answer_.buses[branch.from].voltage_pu + y.ft * answer_.buses[branch.to].voltage_pu -
                    current_into(moment_.flow->network.branches[row], grid::End::from, truth_pu));
       if (error_pu <= wrong_flow_pu || error_pu <= wrong_sigmas * full_.current_sigma_pu(index)) continue;
-      if (grade.wrong_flows++ < told_max && has_only_link_trouble(world_)) {
-        log::warn("{}: the flow of transformer {}-{}/{} is {:.3f} pu off", time(),
+      if (grade.wrong_flows++ < told_max) {
+        log::warn("{}: the flow of transformer {}-{}/{} is {:.3f} pu off, with a sigma of {:.3f}", time(),
                   whole.network.buses[branch.from].number, whole.network.buses[branch.to].number,
-                  branch.circuit, error_pu);
+                  branch.circuit, error_pu, full_.current_sigma_pu(index));
       }
     }
   }

@@ -26,11 +26,3 @@ def test_estimates_stay_usable_under_attack(lab, attack):
 def test_a_cells_sigmas_are_near_the_global_estimates(lab):
     row = benchmark("cells_bench --buses 3000 --cells 6 --seed 6 --seconds 0.1 smooth-bend")[-1]
     promise((growth := float(row.split()[3])) < 3, f"a cell's sigma is {growth} times the global one")
-
-
-def test_no_moved_tap_goes_unnamed(lab):
-    [row] = [
-        line for line in benchmark("fault_sweep --buses 300 --seed 11 --only 1.25") if line.startswith("tap")
-    ]
-    missed = int(row.split("|")[1].split()[-1])
-    promise(not missed, f"{missed} moves of 1.25% leave a trace, and are not named")

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from circuit import estimate
 from harness import meridian, read_rows
-from lab import built
+from lab import built, promise
 from reference_wls import Case, Row
 from scipy import sparse
 from scipy.sparse.linalg import spsolve
@@ -91,6 +91,14 @@ def test_a_storm_leaves_no_bus_outside_its_bound_or_loose_bound(lab):
     assert anchored == checked == outside == 0
 
 
+def test_no_moved_tap_goes_unnamed(lab):
+    [row] = [
+        line for line in benchmark("fault_sweep --buses 300 --seed 11 --only 1.25") if line.startswith("tap")
+    ]
+    missed = int(row.split("|")[1].split()[-1])
+    promise(not missed, f"{missed} moves of 1.25% leave a trace, and are not named")
+
+
 def test_no_moved_tap_leaves_a_bus_wrong(lab):
     rows = benchmark("fault_sweep --buses 300 --seed 11 --only 1.25")
     [row] = [row for row in rows if row.startswith("tap")]
@@ -166,3 +174,11 @@ def test_a_start_during_a_bend_leaves_no_trusted_bus_wrong_on_eight_grids(lab):
 def test_a_cells_sigmas_are_near_the_global_ones_on_one_grid(lab):
     row = benchmark("cells_bench --buses 3000 --cells 6 --seed 1 --seconds 0.1 smooth-bend")[-1]
     assert float(row.split()[3]) < 3
+
+
+@pytest.mark.parametrize("grid", [
+    "--seed 230 --from 4 --seconds 0.2", "--seed 319 --from 5 --seconds 4 --late-concentrators 0.1"])
+def test_no_tap_changers_flow_comes_from_a_suspect_station(lab, grid):
+    """In the first, zero injections pass its other currents on. In the second, its one concentrator lies."""
+    flows, wrong = tap_flows(f"storm --buses 3000 {grid} --warm 1 --every 5 --recompute-every 1")
+    assert flows > 300 and wrong == 0

@@ -75,11 +75,18 @@ bool may_be_forged(const Layout& layout, const Solved& solved, const Taps& taps,
     if (solved.solution.used[meter] == 0 || layout.meters[meter].is_signed) return false;
     const auto [first, last] = layout.channels_of(layout.meters[meter].station);
     return std::ranges::any_of(std::views::iota(first, last), [&](RowIndex row) {
-      return selection.standing(row) != Standing::used && selection.is_accused(row);
+      return selection.standing(row) != Standing::used &&
+             (selection.is_accused(row) || selection.reason(row) == Reason::concentrator_disagrees);
     });
   };
   const auto [from, to] = layout.rows->ends_of(branch);
-  return is_widened(from) || is_widened(to) || std::ranges::any_of(layout.currents_on[branch], is_a_suspects);
+  if (is_widened(from) || is_widened(to)) return true;
+  const auto is_used = [&](ChannelIndex meter) { return solved.solution.used[meter] != 0; };
+  if (std::ranges::any_of(layout.currents_on[branch], is_used))
+    return std::ranges::any_of(layout.currents_on[branch], is_a_suspects);
+  // The flow is then what the other readings at its ends leave over.
+  return std::ranges::any_of(layout.channels_touching[from], is_a_suspects) ||
+         std::ranges::any_of(layout.channels_touching[to], is_a_suspects);
 }
 
 Complex inner_voltage_of(const Layout& layout, const Solved& solved, const Taps& taps,
