@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
 #include "estimation/state_estimator.hpp"
@@ -46,12 +47,42 @@ TEST(IncidentKinds, ForgeryInOnePlaceOrAllOverIsALikelyAttack) {
     EXPECT_TRUE(kinds_in(scenario).contains("likely attack")) << scenario;
 }
 
+// Three of five have just restarted, and wait for the stores to tell them what the silent stations last said.
+TEST(IncidentKinds, SilentStationsAreOnlyLostLinksToEstimatorsThatHaveRestarted) {
+  const site::SitePtr site = with_history(small_site());
+  const grid::ModelPtr model = trial_model(grid::generate_network(2000, 1), 1);
+  const simulation::World world(
+      model, simulation::parse_scenario("[[event]]\nwhat='silence'\nstations='15%'", "test"),
+      {.start = trial_start});
+  estimation::StateEstimator estimator(model, {});
+  Incidents incidents;
+  std::ptrdiff_t doubted_max = 0;
+  for (Slot slot = trial_start; slot < trial_start + 60; slot += 3) {
+    const estimation::Remembered remembered{.may_lack_some = slot % 5 < 3};
+    const estimation::StatePtr state = estimator.conclude(take_snapshot(world, slot).readings, &remembered);
+    const auto doubted =
+        std::ranges::count(state->findings, estimation::Subject::branch, &estimation::Finding::subject);
+    doubted_max = std::max(doubted_max, doubted);
+    wire::EstimateRecord record = wire::pack_state(*state);
+    record.slot = slot;
+    incidents.observe(gateway::make_delivery(record, {}, *model, *site), model);
+  }
+  EXPECT_GT(doubted_max, 100);
+  const Json list = incidents.describe(*site);
+  EXPECT_FALSE(list.empty());
+  for (const Json& incident : list)
+    EXPECT_EQ(incident["kind"], "link") << incident["others"].size() << " are named";
+}
+
 // Estimators start anew while stations come and go and the grid swings. A line whose flow comes to nothing
 // reads as an open one does, so that one may be in doubt.
 TEST(IncidentKinds, NoneNamesALoadedLineThroughRestartsAndLostLinks) {
   constexpr double idle_max_pu = 0.02;
   const site::SitePtr site = with_history(small_site());
-  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+  std::vector<std::uint64_t> seeds(20);
+  std::iota(seeds.begin(), seeds.end(), 1);
+  seeds.insert(seeds.end(), {1363, 2151, 2526});  // A load swings while one estimator isn't looking.
+  for (const std::uint64_t seed : seeds) {
     const grid::ModelPtr model = trial_model(grid::generate_network(200, seed), seed);
     const simulation::World world(
         model,

@@ -6,6 +6,7 @@
 
 #include "grid/disjoint_sets.hpp"
 #include "site/history/history.hpp"
+#include "web/unheard_doubts.hpp"
 
 namespace meridian::web {
 namespace {
@@ -158,9 +159,11 @@ void Incidents::observe(const client::Estimate& estimate, const grid::ModelPtr& 
   expected_.follow(estimate.switched, *model);
   std::ranges::remove_copy_if(estimate.findings, std::back_inserter(findings),
                               [&](const auto& finding) { return expected_.has(finding); });
+  const UnheardDoubts unheard(estimate.findings, *model);
   for (const wire::NamedFinding& finding : findings) {
     const auto trouble = trouble_of(finding);
-    if (!trouble) continue;
+    // Silence keeps a branch's trouble going, but only a reading begins it.
+    if (!trouble || (unheard.has(finding) && !tracks_.contains(*trouble))) continue;
     const bool undated = estimate.time - watched_since_ <= spreading_span;
     Track& track = tracks_.try_emplace(*trouble, Track{.unbroken_since = estimate.time, .undated = undated})
                        .first->second;

@@ -16,7 +16,8 @@ constexpr float awaited_max_s = 1;
 // The usual injection follows a swing, but not the few frames over which a meter's filter spreads a fault.
 constexpr float draw_memory_s = 0.06F;
 constexpr float draw_unrest_memory_s = 0.5;
-constexpr double sagged_share = 0.9;  // Of the case's voltage, or of 1 pu if that is less.
+constexpr float sudden_max_s = 0.25F;  // Over a longer time, a swing passes for a jump.
+constexpr double sagged_share = 0.9;   // Of the case's voltage, or of 1 pu if that is less.
 constexpr int exposed_hops = 4;
 constexpr grid::InjectionRange anything{{-solver::absent, -solver::absent}, {solver::absent, solver::absent}};
 
@@ -142,6 +143,7 @@ bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection
     const Duration gap = std::max(Duration{}, time_ - std::exchange(memory.seen, time_));
     // But a step that two frames of a slow station both show has lasted from one to the other.
     const bool runs_on = memory.stepped_s > 0 && awaits_slow_station(bus, selection);
+    if (memory.stepped_s == 0) memory.last_pu = NAN;
     memory.awaited_s = runs_on ? memory.awaited_s + static_cast<float>(to_seconds(gap)) : 0;
     return false;
   }
@@ -151,7 +153,8 @@ bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection
       std::max(0.0F, static_cast<float>(to_seconds(time_ - std::exchange(memory.seen, time_))));
   const float awaited_s = std::min(std::exchange(memory.awaited_s, 0.0F), awaited_max_s);
   double least_pu = fault_current_min_pu;
-  // Unlike a swing that sets in, it comes at once.
+  // Unlike a swing that sets in, it comes at once. That can't be seen across a gap.
+  if (memory.stepped_s == 0 && gap_s > sudden_max_s) memory.last_pu = NAN;
   if (const std::complex<float> jump_pu = now.injection_pu - memory.last_pu;
       jump_pu.real() < -small_flow_pu) {
     if (const double harmful_pu = harmful_draw_min_pu(layout_, spurs_, bus); std::abs(jump_pu) > harmful_pu)

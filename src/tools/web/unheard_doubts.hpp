@@ -1,0 +1,22 @@
+#pragma once
+
+#include <set>
+
+#include "grid/model.hpp"
+#include "wire/subscription.hpp"
+
+namespace meridian::web {
+
+// An estimator that has just started can't know what silent stations last said, and so doubts all their
+// branches. This tells which of an estimate's doubts no reading of that timestamp is behind.
+class UnheardDoubts {
+ public:
+  UnheardDoubts(std::span<const wire::NamedFinding> findings, const grid::Model& model);
+
+  [[nodiscard]] bool has(const wire::NamedFinding& finding) const;
+
+ private:
+  std::set<std::string> names_;  // Of such branches, and of the zero injections at their ends.
+};
+
+}  // namespace meridian::web
