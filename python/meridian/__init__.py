@@ -7,6 +7,7 @@ from .records import (
 )
 from .site import Gateway, Site
 from .subscription import Subscription
+from .taps import TrueTap
 from .wire import Filter, Refused
 
 __all__ = [
@@ -30,5 +31,6 @@ __all__ = [
     "Status",
     "Subscription",
     "Transformer",
+    "TrueTap",
     "in_pieces",
 ]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+import struct
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import reduce
@@ -13,11 +14,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .compact import Array, ChunkDecoder, ChunkLayout, Columns, TapDecoder, TapLayout, decode_findings
-from .records import Cell, Estimate, Finding, Frequency, Island, MovedEnd, Section, Status, Transformer
+from .records import (
+    Cell, Estimate, Finding, Frequency, Island, MovedEnd, Section, Status, SteppedTransformer, Transformer,
+)
+from .taps import TapChanger
 from .wire import SUBJECTS, VERDICTS, Reader, time_of
 
 COMPACT_FORMAT, EXTENDED_FORMAT = 2, 3
 EMPTY_SECTIONS = 5  # In format 3. Their hashes in the head hold more fields.
+RESTS_REVISION = 6  # From it on, a section's sigma also holds what rounding took off its voltage.
 PLANS_KEPT = 4
 GAP_MAX_HZ, GAP_MAX_HZ_S = 0.1, 1.0
 
@@ -35,6 +40,8 @@ class TapPlan(NamedTuple):
     transformers: list[Transformer]
     sections: list[int]
     decoder: TapDecoder
+    branches: list[int]  # As `transformers`.
+    stepped: dict[Transformer, SteppedTransformer]
 
 
 @dataclass
@@ -61,6 +68,14 @@ def _with_own_name(finding: Finding) -> Finding:
     """A gateway sends one name for a bus: "ZI7" or "bus 7", whichever came up first."""
     prefix = "bus " if finding.reason in ("impossible injection", "switches disagree") else "ZI"
     return finding._replace(name=prefix + finding.name.removeprefix("ZI").removeprefix("bus "))
+
+
+def _read_changer(read: Reader) -> TapChanger:
+    lowest, position = read.take("<ii")
+    steps = read.array("<f8,<f8,<c16")
+    if not 0 <= position - lowest < len(steps):
+        raise ValueError("a tap changer's step is out of its range")
+    return TapChanger(lowest, position - lowest, steps["f0"], steps["f1"], steps["f2"])
 
 
 class PieceReader:
@@ -92,13 +107,22 @@ class PieceReader:
 
     def add_taps(self, read: Reader) -> None:
         model, cell = read.take("<32sH")
-        transformers = [Transformer._make((*read.take("<4xii"), read.text())) for _ in range(read.count())]
+        rows = [(*read.take("<iii"), read.text()) for _ in range(read.count())]
+        branches, transformers = [row[0] for row in rows], [Transformer._make(row[1:]) for row in rows]
         layouts = {
             read.count(): TapLayout(*map(read.array, ("<f8", "<f8", "u1", "<i4")))
             for _ in range(read.count())
         }
         decoder = TapDecoder(list(layouts.values()), len(transformers))
-        self.plans[model.hex()].taps[cell] = TapPlan(transformers, list(layouts), decoder)
+        self.plans[model.hex()].taps[cell] = TapPlan(transformers, list(layouts), decoder, branches, {})
+
+    def add_tap_steps(self, read: Reader) -> None:
+        model, cell = read.take("<32sH")
+        taps = self.plans[model.hex()].taps[cell]
+        for _ in range(read.count()):
+            row = read.count()
+            changers = [_read_changer(read) for _ in range(read.count())]
+            taps.stepped[taps.transformers[row]] = SteppedTransformer(taps.branches[row], changers)
 
     def add_names(self, read: Reader) -> None:
         names = self.plans[read.take("32s")[0].hex()].names
@@ -156,21 +180,29 @@ class PieceReader:
             epoch=int.from_bytes(more_fields[4:8], "little"),
         )
         if added:
-            estimate = with_island_section(estimate, Reader(added[0], offset=0))
+            estimate = with_island_section(estimate, Reader(added[0], offset=0), more_fields[1])
         if taps:
             ratio, shift = taps.decoder.decode(added[1:])
-            estimate = replace(estimate, transformers=taps.transformers, ratio=ratio, shift=shift)
+            estimate = replace(
+                estimate, transformers=taps.transformers, ratio=ratio, shift=shift, stepped=taps.stepped)
         return Part(estimate, own.positions if plan.cell_count > 1 else None, tuple(plan.cells))
 
 
-def with_island_section(estimate: Estimate, read: Reader) -> Estimate:
+def _read_section(read: Reader, revision: int) -> Section:
+    number, bus, status, vm, va, sigma_bytes, bound = read.take("<iiB2f4sf")
+    vm_rest, va_rest = struct.unpack("<2b2x", sigma_bytes) if revision >= RESTS_REVISION else (0, 0)
+    [sigma] = struct.unpack("<f", sigma_bytes)
+    vm, va = vm + vm_rest * 2.0**-30, va + va_rest * 2.0**-23
+    return Section(number, bus, Status(status), vm, va, sigma, bound)
+
+
+def with_island_section(estimate: Estimate, read: Reader, revision: int) -> Estimate:
     islands = read.islands()
     for _lone_copies in range(read.count()):
         read.take("<H")
         read.array("<u2")
     code = read.blob()
-    rows = [read.take("<iiB4f") for _ in range(read.count())]
-    sections = [Section(number, bus, Status(status), *values) for number, bus, status, *values in rows]
+    sections = [_read_section(read, revision) for _ in range(read.count())]
     moved_ends = [MovedEnd(*read.take("<i?i")) for _ in range(read.count())]
     return replace(estimate, islands=islands, switching_code=code, sections=sections, moved_ends=moved_ends)
 
@@ -251,6 +283,7 @@ def join(parts: Sequence[Part], skipped: Sequence[Cell]) -> Estimate:
         sections=[section for one in estimates for section in one.sections],
         moved_ends=[end for one in estimates for end in one.moved_ends],
         transformers=[transformer for one in estimates for transformer in one.transformers],
+        stepped={key: own for one in estimates for key, own in one.stepped.items()},
         ratio=np.concatenate([one.ratio for one in estimates]),
         shift=np.concatenate([one.shift for one in estimates]),
         findings=[finding for one in estimates for finding in one.findings],

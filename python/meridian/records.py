@@ -2,16 +2,19 @@
 
 from __future__ import annotations
 
+import cmath
 import enum
 import hashlib
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+
+from .taps import TapChanger, TrueTap, find_true_tap
 
 
 class Status(enum.IntEnum):
@@ -72,6 +75,13 @@ class Transformer(NamedTuple):
     bus: int  # The tap is at this end.
     to_bus: int
     circuit: str
+
+
+class SteppedTransformer(NamedTuple):
+    """One whose impedance changes with its steps."""
+
+    branch: int  # Its row in the model, from 0.
+    changers: list[TapChanger]
 
 
 class Bus(NamedTuple):
@@ -156,6 +166,7 @@ class Estimate(Record):
     epoch: int = 0  # Of its site: the time of its last restore, in seconds since 1970.
     # Of a joined record: each cell's buses, and what it measured for those that `islands` doesn't list.
     cell_frequencies: list[tuple[NDArray[np.int32], list[Frequency]]] = field(default_factory=list)
+    stepped: Mapping[Transformer, SteppedTransformer] = field(default_factory=dict)
 
     @property
     def switching(self) -> str | None:
@@ -178,6 +189,23 @@ class Estimate(Record):
             own += [one for buses, some in self.cell_frequencies if bus in buses for one in some]
         rests = [part.frequency for part in self.islands if not part.buses]
         return next((one for one in own + rests + self.frequencies if one.area == area), None)
+
+    def true_taps(self) -> dict[Transformer, TrueTap]:
+        """Where the taps really stand whose impedance changes with the step. For any other, `ratio` says so.
+
+        One whose flow or ends have no value is left out.
+        """
+        voltages = dict(zip(self.bus.tolist(), (self.vm * np.exp(1j * np.radians(self.va))).tolist()))
+        voltages |= {one.number: one.vm * cmath.exp(1j * math.radians(one.va)) for one in self.sections}
+        moved = {(end.branch, end.is_to_end): end.number for end in self.moved_ends}
+        found = {}
+        for one, fitted in zip(self.transformers, self.ratio * np.exp(1j * np.radians(self.shift))):
+            branch, changers = self.stepped.get(one, SteppedTransformer(-1, []))
+            near = voltages.get(moved.get((branch, False), one.bus), math.nan)
+            far = voltages.get(moved.get((branch, True), one.to_bus), math.nan)
+            if near and (tap := find_true_tap(changers, fitted, far / near)):
+                found[one] = tap
+        return found
 
     def row(self, bus: int) -> int:
         """Raises KeyError if the bus is not among these. Rows can move when the model changes."""

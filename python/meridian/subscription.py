@@ -332,6 +332,8 @@ class Subscription:
                 self._merger.await_cells_from(slot, list(source.reader.plans[model.hex()].cells))
             case Kind.TAP_PLAN:
                 source.reader.add_taps(read)
+            case Kind.TAP_STEPS:
+                source.reader.add_tap_steps(read)
             case Kind.NAMES:
                 source.reader.add_names(read)
             case Kind.PIECE:

@@ -52,6 +52,7 @@ class Kind(enum.IntEnum):
     TAP_PLAN = 0x9B
     GROUP_GATEWAYS = 0x9C
     ELSEWHERE = 0x9D
+    TAP_STEPS = 0x9E
     TIME_UNPROVEN = 0xEE
 
 

@@ -156,6 +156,8 @@ TEST(CutOff, ALineWithNoMeterIsNamedWhileItsEndsSlip) {
   for (Duration at{}; at < 8s; at += 100ms) EXPECT_EQ(is_named(at, 108 * to_seconds(at)), at > 500ms);
   for (Duration at = 8s; at < 19s; at += 100ms) is_named(at, 0);
   EXPECT_FALSE(is_named(19s, 0));
+  // At 0.01 Hz, the ends stay within 60° of each other for half a minute of each turn.
+  for (Duration at{}; at < 150s; at += 1s) EXPECT_EQ(is_named(20s + at, 3.6 * to_seconds(at)), at > 16s);
 }
 
 TEST(CutOff, ABusIsNotDeadIfItsPlantMayHaveBeenStarted) {

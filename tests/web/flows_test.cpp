@@ -83,6 +83,27 @@ TEST_F(Flows, AnAngleIsContestedOnceOnlyDarkBusesCouldJoinItsEnds) {
   EXPECT_EQ(calculator->islands(opened, estimate.findings).tie(branch.from, branch.to), BusStatus::contested);
 }
 
+TEST_F(Flows, NoAngleIsGivenAlongAnUnmeteredLineOnceAnythingShowsASplit) {
+  model->network.branches.resize(1);
+  model->channels.clear();
+  model->breakers.clear();
+  calculator.emplace(model);
+  const auto tie = [&](std::optional<estimation::Reason> reason = {}) {
+    const FlowColumns columns = flows(reason);
+    return calculator->islands(columns, estimate.findings).tie(branch.from, branch.to);
+  };
+  const grid::Bus& far = model->network.buses[branch.to];
+  const wire::AreaFrequency rest{far.area, BusStatus::checked, 60};
+  estimate.frequencies = {rest};
+  EXPECT_EQ(tie(), BusStatus::contested);
+  for (const float hz : {60.05F, 60.2F, std::numeric_limits<float>::quiet_NaN()}) {
+    estimate.islands = {{rest}, {{far.area, BusStatus::checked, hz}, {far.number}}};
+    EXPECT_EQ(tie(), hz < 60.1F ? BusStatus::contested : BusStatus::unobservable) << hz;
+  }
+  estimate.islands.clear();
+  EXPECT_EQ(tie(estimation::Reason::model_mismatch), BusStatus::unobservable);
+}
+
 TEST_F(Flows, HeedWhatTheEstimateSaysOfTheBranch) {
   EXPECT_EQ(BusStatus{flows(estimation::Reason::branch_in_doubt).status[0]}, BusStatus::contested);
   const FlowColumns opened = flows(estimation::Reason::branch_open);

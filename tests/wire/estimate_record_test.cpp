@@ -37,6 +37,27 @@ void expect_covers(const BusState& kept, const BusState& exact) {
   ASSERT_FALSE(kept.loose_bound_pu < exact.loose_bound_pu + moved_pu);
 }
 
+TEST(CompactRecord, KeepsASectionsVoltageWellEnoughForTheShortestBranch) {
+  const estimation::State state = testing::made_up_state(*sample_model(), 1);
+  EstimateRecord label;
+  for (const BusState& bus : state.buses) label.switched.sections.push_back(BusSection::of(1, 1, bus));
+  Team alone(1);
+  const Bytes bytes =
+      EstimateEncoder(sample_model()).encode(label, state, alone, [] { return Frequencies{}; });
+  const std::vector<BusSection> kept = decode_without_buses(bytes).switched.sections;
+  const std::vector<BusSection> older =
+      decode_without_buses(testing::labelled_as(estimation::Revision::v0_5, bytes)).switched.sections;
+  ASSERT_EQ(kept.size(), state.buses.size());
+  for (std::size_t at = 0; at < kept.size(); ++at) {
+    const BusState& exact = state.buses[at];
+    if (!(std::abs(exact.voltage_pu) < 2)) continue;
+    EXPECT_LT(std::abs(kept[at].state().voltage_pu - exact.voltage_pu), 3e-9);
+    EXPECT_GE(kept[at].sigma_pu, exact.sigma_pu);
+    EXPECT_LE(kept[at].sigma_pu, 1.02 * exact.sigma_pu);
+    EXPECT_EQ(older[at].whole_angle_deg(), kept[at].angle_deg);
+  }
+}
+
 TEST(CompactRecord, KeepsStatusesAndFindingsAndNeverTightensAClaim) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     const estimation::State state = testing::made_up_state(*sample_model(), seed);

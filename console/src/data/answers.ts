@@ -94,7 +94,15 @@ export interface ArchivedEstimate {
   version: number;
   cells?: unknown[];
   buses: { bus: number; vm?: number }[];
-  flows?: { bus: number; to_bus: number; circuit: string; mw?: number; mvar?: number; ratio?: number }[];
+  flows?: {
+    bus: number;
+    to_bus: number;
+    circuit: string;
+    mw?: number;
+    mvar?: number;
+    ratio?: number;
+    true_ratio?: number;
+  }[];
   angles?: { degrees?: number }[];
 }
 

@@ -1,8 +1,9 @@
 import { lostCellAt } from "./cells";
-import { isOut, Status, statusOf } from "./feed";
+import { type Frequency, isOut, Status, statusOf } from "./feed";
 import type { Picture } from "./grid";
 
 const radiansPerDegree = Math.PI / 180;
+const frequencyGapMaxHz = 0.1;
 
 const wrapDegrees = (degrees: number) => degrees - 360 * Math.round(degrees / 360);
 
@@ -39,7 +40,14 @@ function islandsBy({ grid, estimate }: Picture, joins: (branch: number) => boole
 function islandsOf(picture: Picture) {
   const { grid, estimate } = picture;
   if (!islandsByPicture.has(picture)) {
-    const closed = (branch: number) => !isOut(estimate.flows.status[branch]);
+    const suspects = new Set(
+      estimate.findings
+        .filter(({ subject, reason }) => subject === "branch" && reason === "model mismatch")
+        .map(({ name }) => name),
+    );
+    const closed = (branch: number) =>
+      !isOut(estimate.flows.status[branch]) &&
+      (grid.channelsOnBranch[branch].length > 0 || !suspects.has(grid.branchNames[branch]));
     const shown = (branch: number) =>
       closed(branch) &&
       statusOf(estimate.flows.status[branch]) < Status.contested &&
@@ -58,7 +66,23 @@ function islandsOf(picture: Picture) {
   return islandsByPicture.get(picture)!;
 }
 
-/** `apart` if no closed branches join the two. The rules are those of client::Islands, for the HTTP interface. */
+/** Its island's, or else its area's. NaN if its own station disagrees with the rest of the area. */
+function hzAt({ grid, estimate }: Picture, bus: number) {
+  const isOwn = ({ area }: Frequency) => area === grid.buses.area[bus];
+  const parts = estimate.islands.filter(isOwn);
+  return (
+    parts.find(({ buses }) => buses.includes(grid.buses.number[bus])) ??
+    parts.find(({ buses }) => buses.length === 0) ??
+    estimate.frequencies.find(isOwn)
+  )?.hz;
+}
+
+function runApart(picture: Picture, buses: number[]) {
+  const [one, other] = buses.map((bus) => hzAt(picture, bus));
+  return one !== undefined && other !== undefined && !(Math.abs(one - other) <= frequencyGapMaxHz);
+}
+
+/** `apart` if the grid has split between the two. The rules are those of client::Islands, for the HTTP interface. */
 export function angleBetween(picture: Picture, busNumber: number, referenceNumber: number) {
   const [bus, reference] = [busNumber, referenceNumber].map((key) =>
     picture.grid.rowOf({ kind: "bus", key }),
@@ -66,7 +90,8 @@ export function angleBetween(picture: Picture, busNumber: number, referenceNumbe
   if (bus === undefined || reference === undefined) return { degrees: NaN, status: Status.unobservable };
   const { byClosed, byShown, byVouched } = islandsOf(picture);
   const joined = (islands: Int32Array) => islands[bus] === islands[reference];
-  if (!joined(byClosed)) return { degrees: NaN, status: Status.unobservable, apart: true };
+  if (!joined(byClosed) || (!joined(byShown) && runApart(picture, [bus, reference])))
+    return { degrees: NaN, status: Status.unobservable, apart: true };
   const { va, status } = picture.estimate.buses;
   const tie = !joined(byShown) ? Status.contested : joined(byVouched) ? Status.anchored : Status.unchecked;
   return {

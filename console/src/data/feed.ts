@@ -82,6 +82,7 @@ const kinds = {
   looseBounds: 0x96,
   islands: 0x9c,
   taps: 0x9d,
+  trueTaps: 0x9e,
   couplers: 0xb7,
   movedEnds: 0xbe,
 };
@@ -174,7 +175,8 @@ export class FeedDecoder {
       this.looseBound = read.u16s();
     } else if (kind === kinds.islands) {
       this.islands = read.list(() => ({ ...read.frequency(), buses: read.i32s() }));
-    } else if (kind === kinds.taps) {
+    } else if (kind === kinds.taps || kind === kinds.trueTaps) {
+      // The second kind comes later, and says where a tap stands whose impedance changes with it.
       const [branches, ratios, shifts] = [read.i32s(), read.f32s(), read.f32s()];
       branches.forEach((branch, row) => this.taps.set(branch, { ratio: ratios[row], shiftDeg: shifts[row] }));
     } else if (kind === kinds.delivery) {

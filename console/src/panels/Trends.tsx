@@ -86,7 +86,7 @@ function lineQuantities({ picture: { grid, estimate }, subject, row }: Props): Q
       const flow = record.flows?.find(
         ({ bus, to_bus, circuit }) => `${bus}-${to_bus}/${circuit}` === subject.key,
       );
-      return [flow?.mw, flow?.mvar, flow?.ratio];
+      return [flow?.mw, flow?.mvar, flow?.true_ratio ?? flow?.ratio];
     },
   };
 }

@@ -77,6 +77,26 @@ bool cannot_be_idle(const grid::BranchAdmittance& y, const estimation::BusState&
   return must_flow(y.ff, y.ft) && must_flow(y.tf, y.tt);
 }
 
+std::vector<bool> metered_branches(const grid::Model& model) {
+  std::vector<bool> is_metered(model.network.branches.size());
+  for (const grid::Channel& channel : model.channels) {
+    if (channel.branch >= 0) is_metered[channel.branch] = true;
+  }
+  return is_metered;
+}
+
+// Keeps only what says anything of frequencies.
+auto frequency_reader(grid::ModelPtr model, const wire::Summary& summary, const Estimate& joined = {}) {
+  Estimate kept{wire::Delivery{summary}};
+  kept.frequencies_by_part = joined.frequencies_by_part;
+  kept.part_of_bus = joined.part_of_bus;
+  return [model = std::move(model), kept = std::move(kept)](grid::BusIndex position) {
+    const grid::Bus& bus = model->network.buses.at(position);
+    const wire::AreaFrequency* frequency = kept.frequency_at(bus.number, bus.area);
+    return frequency != nullptr ? std::optional(frequency->hz) : std::nullopt;
+  };
+}
+
 }  // namespace
 
 // Working out the switching state is dear, and few models have a switch between two of their buses.
@@ -91,7 +111,8 @@ grid::Structure closed_couplers(const grid::Model& model, const Bytes& code) {
   return arrangement ? arrangement->structure : grid::Structure{};
 }
 
-FlowCalculator::FlowCalculator(grid::ModelPtr model) : model_(std::move(model)), topology_(model_->network) {
+FlowCalculator::FlowCalculator(grid::ModelPtr model)
+    : model_(std::move(model)), topology_(model_->network), is_metered_(metered_branches(*model_)) {
   const auto& branches = model_->network.branches;
   for (grid::BranchIndex branch = 0; branch < std::ssize(branches); ++branch) {
     admittances_.push_back(grid::admittance_of(branches[branch]));
@@ -111,10 +132,7 @@ FlowCalculator::FlowCalculator(grid::ModelPtr model) : model_(std::move(model)),
 std::set<CellId> with_cells_between(const grid::Model& model, std::span<const grid::BusIndex> buses,
                                     const std::set<CellId>& needed) {
   const auto& branches = model.network.branches;
-  std::vector<bool> is_metered(branches.size());
-  for (const grid::Channel& channel : model.channels) {
-    if (channel.branch >= 0) is_metered[channel.branch] = true;
-  }
+  const std::vector<bool> is_metered = metered_branches(model);
   const auto count_by = [&](const std::set<CellId>& cells, bool metered_only) {
     grid::DisjointSets sets(model.network.buses.size());
     for (grid::BranchIndex index = 0; index < std::ssize(branches); ++index) {
@@ -158,21 +176,25 @@ wire::BusColumns in_model_order(const Estimate& estimate, const grid::Model& mod
 
 FlowColumns FlowCalculator::flows(const wire::Delivery& estimate) const {
   MERIDIAN_CHECK(estimate.model == model_->hash);
-  return derive(estimate.buses, estimate, [&](grid::BranchIndex branch) {
+  FlowColumns flows = derive(estimate.buses, estimate, [&](grid::BranchIndex branch) {
     return estimate.buses.at(model_->network.branches[branch].to);
   });
+  flows.hz_at = frequency_reader(model_, estimate);
+  return flows;
 }
 
 FlowColumns FlowCalculator::flows(const Estimate& estimate) const {
   if (estimate.cells.empty()) return flows(static_cast<const wire::Delivery&>(estimate));
   MERIDIAN_CHECK(estimate.model == model_->hash);
-  return derive(in_model_order(estimate, *model_), estimate, [&](grid::BranchIndex branch) {
+  FlowColumns flows = derive(in_model_order(estimate, *model_), estimate, [&](grid::BranchIndex branch) {
     const auto cell =
         std::ranges::find(estimate.cells, model_->cells.cell_of_branch(branch), &CellOutcome::cell);
     if (cell == estimate.cells.end() || !cell->far_end_positions) return estimation::BusState{};
     const std::int32_t row = grid::position_in(*cell->far_end_positions, model_->network.branches[branch].to);
     return row < 0 ? estimation::BusState{} : cell->far_ends.at(row);
   });
+  flows.hz_at = frequency_reader(model_, estimate, estimate);
+  return flows;
 }
 
 // A tie line's flow comes from one cell's voltages, so one whose far end has moved stays in doubt.
@@ -242,6 +264,15 @@ Islands FlowCalculator::islands(const FlowColumns& flows, const std::vector<wire
     const auto cell = std::ranges::find(cells, model_->cells.cell_of_branch(branch), &CellOutcome::cell);
     if (cell == cells.end() || cell->version == 0) states.closed[branch] = false;
   }
+  // Such a branch is in no equation, so the solve leaves it closed even while its ends slip.
+  for (const wire::NamedFinding& finding : findings) {
+    if (finding.subject != estimation::Subject::branch ||
+        finding.reason != estimation::Reason::model_mismatch)
+      continue;
+    for (auto [entry, end] = by_name_.equal_range(finding.name); entry != end; ++entry) {
+      if (!is_metered_[entry->second]) states.closed[entry->second] = false;
+    }
+  }
   const grid::Structure couplers = closed_couplers(*model_, flows.switching_code);
   const auto label = [&](const auto& joins, bool takes_scadas_word = false) {
     grid::DisjointSets sets(network.buses.size() + flows.section_count);
@@ -262,14 +293,19 @@ Islands FlowCalculator::islands(const FlowColumns& flows, const std::vector<wire
   const auto vouched = [&](std::size_t i) {
     return shown(i) && (network.branches[i].in_service || BusStatus{flows.status[i]} == BusStatus::anchored);
   };
-  return {label(closed, true), label(shown), label(vouched)};
+  return {label(closed, true), label(shown), label(vouched), flows.hz_at};
 }
 
 BusStatus Islands::tie(grid::BusIndex one, grid::BusIndex other) const {
   const auto joined = [&](const std::vector<std::int32_t>& labels) { return labels[one] == labels[other]; };
   if (one < 0 || other < 0 || !joined(by_closed)) return BusStatus::unobservable;
-  if (!joined(by_shown)) return BusStatus::contested;
-  return joined(by_vouched) ? BusStatus::anchored : BusStatus::unchecked;
+  if (joined(by_shown)) return joined(by_vouched) ? BusStatus::anchored : BusStatus::unchecked;
+  if (!hz_at) return BusStatus::contested;
+  // A bus is listed with no frequency if its own station disagrees with the rest of its area.
+  const std::optional<float> hz = hz_at(one), other_hz = hz_at(other);
+  const bool are_apart =
+      hz && other_hz && (std::isnan(*hz + *other_hz) || wire::disagree({.hz = *hz}, {.hz = *other_hz}));
+  return are_apart ? BusStatus::unobservable : BusStatus::contested;
 }
 
 FlowColumns FlowCalculator::derive(

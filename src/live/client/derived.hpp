@@ -24,6 +24,8 @@ struct FlowColumns {
   std::vector<std::array<grid::BusIndex, 2>> ends;
   std::size_t section_count = 0;
   Bytes switching_code;  // The estimate's, which says what couplers join.
+  // By a bus's position: its frequency as the estimate has it, if its area has one.
+  std::function<std::optional<float>(grid::BusIndex)> hz_at;
 
   // The model or the estimate has the branch open. It then has no values: one end may still be charging it.
   static constexpr std::uint8_t open_bit = 0x80;
@@ -38,13 +40,15 @@ grid::Structure closed_couplers(const grid::Model& model, const Bytes& code);
 
 // Each bus's island, as an estimate has the branches and their ends.
 struct Islands {
-  std::vector<std::int32_t> by_closed;
-  std::vector<std::int32_t> by_shown;  // By those whose flow is trusted, which takes a current in use.
+  std::vector<std::int32_t> by_closed;  // Less those with no meter that the estimate suspects of being open.
+  std::vector<std::int32_t> by_shown;   // By those whose flow is trusted, which takes a current in use.
   std::vector<std::int32_t>
       by_vouched;  // By those of them that the model has closed too, or that are anchored.
+  std::function<std::optional<float>(grid::BusIndex)> hz_at;  // As in FlowColumns.
 
   // The best status that an angle between the two buses can have: unobservable if no closed branches join
-  // them. Contested unless readings show a whole way between them, since the grid may have split unseen.
+  // them. Contested unless readings show a whole way between them, since the grid may have split unseen, and
+  // then unobservable if their frequencies say that it has.
   // Unchecked if that way needs a branch that nothing vouches for.
   // A negative index stands for a bus that the model lacks.
   [[nodiscard]] estimation::BusStatus tie(grid::BusIndex one, grid::BusIndex other) const;
@@ -102,6 +106,7 @@ class FlowCalculator {
   grid::ModelPtr model_;
   grid::Topology topology_;
   std::vector<grid::BranchAdmittance> admittances_;
+  std::vector<bool> is_metered_;  // By branch.
   std::unordered_multimap<std::string, grid::BranchIndex> by_name_;
   // The branch of each signed current and breaker bit, as findings name them.
   std::map<std::tuple<estimation::Subject, StationId, std::string>, grid::BranchIndex> signed_witnesses_;

@@ -1,9 +1,12 @@
 #include "client/json.hpp"
 
 #include <fmt/compile.h>
+#include <fmt/ranges.h>
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+
+#include "client/true_taps.hpp"
 
 namespace meridian::client {
 namespace {
@@ -56,13 +59,17 @@ Json describe(std::span<const wire::BusSection> sections) {
     Json& entry = list.emplace_back(Json{
         {"number", section.number}, {"bus", section.bus}, {"status", to_string(section.state().status)}});
     if (section.status >= BusStatus::unobservable) continue;
-    entry.update({{"vm", section.magnitude_pu}, {"va", section.angle_deg}, {"sigma", section.sigma_pu}});
+    entry.update({{"vm", section.whole_magnitude_pu()},
+                  {"va", section.whole_angle_deg()},
+                  {"sigma", section.sigma_pu}});
     if (std::isfinite(section.bound_pu)) entry["bound"] = section.bound_pu;
   }
   return list;
 }
 
-void append_taps(const wire::Taps& taps, fmt::memory_buffer& text) {
+void append_taps(const Estimate& estimate, fmt::memory_buffer& text) {
+  const wire::Taps& taps = estimate.taps;
+  const auto stepped = true_taps(estimate);
   const auto out = fmt::appender(text);
   for (std::size_t row = 0; row < taps.settings.size(); ++row) {
     const wire::Transformer& transformer = (*taps.transformers)[row];
@@ -71,6 +78,11 @@ void append_taps(const wire::Taps& taps, fmt::memory_buffer& text) {
     if (const auto [ratio, shift_rad] = taps.settings[row]; !std::isnan(ratio)) {
       fmt::format_to(out, FMT_COMPILE(R"(,"ratio":{},"shift":{})"), static_cast<float>(ratio),
                      static_cast<float>(to_degrees(shift_rad)));
+    }
+    if (const auto found = stepped.find(transformer.branch); found != stepped.end()) {
+      const auto& [steps, ratio, shift_rad] = found->second;
+      fmt::format_to(out, R"(,"steps":[{}],"true_ratio":{},"true_shift":{})", fmt::join(steps, ","),
+                     static_cast<float>(ratio), static_cast<float>(to_degrees(shift_rad)));
     }
     text.push_back('}');
   }
@@ -138,7 +150,7 @@ std::string to_json(const Estimate& estimate) {
   text.append(std::string_view(R"(,"buses":[)"));
   append_buses(estimate, text);
   if (!estimate.taps.settings.empty()) text.append(std::string_view(R"(],"taps":[)"));
-  append_taps(estimate.taps, text);
+  append_taps(estimate, text);
   text.append(std::string_view("]}"));
   return fmt::to_string(text);
 }

@@ -32,6 +32,18 @@ void PieceReader::add(wire::TapPlan plan) {
   cell.tap_sections = std::move(plan.sections);
 }
 
+void PieceReader::add(wire::TapSteps steps) {
+  Known& known = known_[index_of(steps.model)];
+  Cell& cell = known.cells[known.index_of(steps.cell)];
+  if (!cell.transformers) throw Malformed("steps have come without a plan of taps");
+  std::vector<wire::Transformer> transformers = *cell.transformers;
+  for (auto& [row, changers] : steps.entries) {
+    if (row >= transformers.size()) throw Malformed("steps have come for a tap that isn't in the plan");
+    transformers[row].steps = std::make_shared<grid::TapChangerSteps>(std::move(changers));
+  }
+  cell.transformers = std::make_shared<const std::vector<wire::Transformer>>(std::move(transformers));
+}
+
 void PieceReader::add(wire::Names names) {
   Known& known = known_[index_of(names.model)];
   for (wire::Names::Entry& entry : names.entries) {
@@ -150,7 +162,7 @@ Estimate PieceReader::read(wire::Piece piece) {
   for (const auto& [section, layout] : cell.chunks)
     wire::decode_chunk(layout, head.revision, next_body(section), estimate.buses);
   if (record.is_extended()) {
-    wire::IslandSection section = wire::decode_island_section(next_body(record.island_section()), head.cell);
+    wire::IslandSection section = wire::decode_island_section(next_body(record.island_section()), head);
     estimate.islands = std::move(section.islands);
     estimate.switched = std::move(section.switched);
     estimate.lone_copies = std::move(section.lone_copies);

@@ -18,6 +18,7 @@ class PieceReader {
 
   void add(wire::Plan plan);
   void add(wire::TapPlan plan);
+  void add(wire::TapSteps steps);
   void add(wire::Names names);
   // It checks the digest of a whole record, and otherwise each section's hash. The time is left to fill in.
   [[nodiscard]] Estimate read(wire::Piece piece);

@@ -206,6 +206,8 @@ class Subscription::Links {
       }
       case wire::TapPlan::kind:
         return link.reader.add(decode<wire::TapPlan>(message));
+      case wire::TapSteps::kind:
+        return link.reader.add(decode<wire::TapSteps>(message));
       case wire::Names::kind:
         return link.reader.add(decode<wire::Names>(message));
       case wire::BusList::kind:

@@ -108,7 +108,12 @@ void Catalogue::plan_taps(const wire::CellPlan& buses, FeedPlan::Cell& plan) con
     message.sections.push_back({number, layout});
     for (std::int32_t& row : message.sections.back().layout.rows) row = row_in_piece[row];
   }
-  if (!message.sections.empty()) plan.tap_message = std::make_shared<const Bytes>(encode(message));
+  if (!message.sections.empty()) plan.tap_messages.push_back(std::make_shared<const Bytes>(encode(message)));
+  wire::TapSteps steps{message.model, message.cell};
+  for (std::uint32_t row = 0; row < message.transformers.size(); ++row) {
+    if (message.transformers[row].steps) steps.entries.push_back({row, *message.transformers[row].steps});
+  }
+  if (!steps.entries.empty()) plan.tap_messages.push_back(std::make_shared<const Bytes>(encode(steps)));
 }
 
 CataloguePtr Catalogues::find(const Digest& model) {

@@ -16,7 +16,7 @@ struct FeedPlan {
     bool as_chunks = false;              // Whether sending those is cheaper than sending plain rows.
     client::Numbers numbers, positions;  // Of its own buses.
     std::vector<std::uint32_t> tap_sections;
-    SharedBytes tap_message;  // A wire::TapPlan; null if it has no taps.
+    std::vector<SharedBytes> tap_messages;  // Any wire::TapPlan, and then any wire::TapSteps.
   };
 
   Selection selection;

@@ -208,7 +208,7 @@ Subscriber::Known& Subscriber::introduce(const CataloguePtr& catalogue) {
   if (protocol_ == 1) return known_.back();
   outlet_.send(known_.back().plan->message);
   for (const auto& [id, cell] : known_.back().plan->cells) {
-    if (cell.tap_message) outlet_.send(cell.tap_message);
+    for (const SharedBytes& message : cell.tap_messages) outlet_.send(message);
   }
   return known_.back();
 }

@@ -92,6 +92,22 @@ struct TapPlan {
   MERIDIAN_FIELDS(model, cell, transformers, sections)
 };
 
+// Follows a TapPlan that has transformers whose impedance changes with their steps.
+struct TapSteps {
+  static constexpr std::uint8_t kind = 0x9E;
+
+  struct Entry {
+    std::uint32_t row = 0;  // Among that plan's transformers.
+    grid::TapChangerSteps changers;
+    MERIDIAN_FIELDS(row, changers)
+  };
+
+  Digest model{};
+  CellId cell = 1;
+  std::vector<Entry> entries;
+  MERIDIAN_FIELDS(model, cell, entries)
+};
+
 // Adds to a plan the names of what findings speak of, before the first piece that does.
 struct Names {
   static constexpr std::uint8_t kind = 0x8F;

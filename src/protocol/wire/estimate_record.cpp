@@ -169,9 +169,11 @@ void CompactRecord::check_fit(const Layout& layout, const CellTaps& taps) const 
     throw Malformed("an estimate doesn't fit its model");
 }
 
-IslandSection decode_island_section(ByteView body, CellId cell) {
+IslandSection decode_island_section(ByteView body, const EstimateRecord& head) {
   auto section = decode<IslandSection>(body);
-  for (LoneCopiesRecord& copies : section.lone_copies) copies.cell = cell;
+  for (LoneCopiesRecord& copies : section.lone_copies) copies.cell = head.cell;
+  for (BusSection& one : section.switched.sections)
+    one.sigma_holds_rests = head.revision >= estimation::Revision::v0_6;
   return section;
 }
 
@@ -186,7 +188,7 @@ EstimateRecord decode_without_buses(ByteView bytes) {
   for (const estimation::Finding& finding : decode_findings(bodies.front()))
     compact.summary.findings.push_back({finding});
   if (compact.is_extended()) {
-    IslandSection section = decode_island_section(bodies[compact.island_section()], compact.summary.cell);
+    IslandSection section = decode_island_section(bodies[compact.island_section()], compact.summary);
     compact.summary.islands = std::move(section.islands);
     compact.summary.switched = std::move(section.switched);
     compact.summary.lone_copies = std::move(section.lone_copies);

@@ -58,8 +58,6 @@ struct IslandSection {
   MERIDIAN_FIELDS(islands, lone_copies, switched)
 };
 
-IslandSection decode_island_section(ByteView body, CellId cell);  // Throws Malformed.
-
 constexpr std::uint8_t plain_format = 1;  // Release 0.1 knows no other.
 constexpr std::uint8_t compact_format = 2;
 // Format 2 with more sections, which its subscribers pass over. So its first byte is 2 as well.
@@ -88,6 +86,8 @@ struct EstimateRecord {
   MERIDIAN_FIELDS(format, slot, version, estimator, model, counts[0], counts[1], counts[2], counts[3],
                   counts[4], findings, frequencies, buses)
 };
+
+IslandSection decode_island_section(ByteView body, const EstimateRecord& head);  // Throws Malformed.
 
 // Fills in the counts, findings and buses.
 EstimateRecord pack_state(const estimation::State& state);

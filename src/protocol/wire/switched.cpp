@@ -9,6 +9,20 @@ namespace {
 
 using grid::Structure;
 
+// A signed byte of these spans a float's rounding, up to 4 pu and 256 degrees.
+constexpr double magnitude_rest_unit_pu = 0x1p-30;
+constexpr double angle_rest_unit_deg = 0x1p-23;
+
+std::uint32_t rest_byte(double value, double unit) {
+  const double units = (value - static_cast<float>(value)) / unit;
+  return static_cast<std::uint8_t>(std::lround(std::clamp(units, -127.0, 127.0)));
+}
+
+int rest_in(const BusSection& section, int byte) {
+  const auto bits = std::bit_cast<std::uint32_t>(section.sigma_pu);
+  return section.sigma_holds_rests ? static_cast<std::int8_t>(bits >> 8 * byte) : 0;
+}
+
 // Buses that the operator has joined both have the value, so an end that moves between them is as it was.
 bool moves_an_end(const Structure& structure, const Structure::Move& move) {
   return move.item <= Structure::Item::to_end &&
@@ -17,9 +31,33 @@ bool moves_an_end(const Structure& structure, const Structure::Move& move) {
 
 }  // namespace
 
+BusSection BusSection::of(std::int32_t number, std::int32_t bus, const estimation::BusState& state) {
+  const auto narrow = [](double value) { return static_cast<float>(value); };
+  const double magnitude_pu = std::abs(state.voltage_pu);
+  const double angle_deg = to_degrees(std::arg(state.voltage_pu));
+  BusSection section{number,
+                     bus,
+                     state.status,
+                     narrow(magnitude_pu),
+                     narrow(angle_deg),
+                     narrow(state.sigma_pu),
+                     narrow(state.bound_pu + float_error_pu)};
+  if (std::isnan(magnitude_pu)) return section;
+  const std::uint32_t sigma_rounded_up = (std::bit_cast<std::uint32_t>(section.sigma_pu) | 0xFFFF) + 1;
+  section.sigma_pu = std::bit_cast<float>(sigma_rounded_up | rest_byte(magnitude_pu, magnitude_rest_unit_pu) |
+                                          rest_byte(angle_deg, angle_rest_unit_deg) << 8);
+  return section;
+}
+
+double BusSection::whole_magnitude_pu() const {
+  return magnitude_pu + rest_in(*this, 0) * magnitude_rest_unit_pu;
+}
+
+double BusSection::whole_angle_deg() const { return angle_deg + rest_in(*this, 1) * angle_rest_unit_deg; }
+
 estimation::BusState BusSection::state() const {
   if (status >= estimation::BusStatus::unobservable) return {};
-  return {status, false, std::polar<double>(magnitude_pu, to_radians(angle_deg)), sigma_pu, bound_pu};
+  return {status, false, std::polar(whole_magnitude_pu(), to_radians(whole_angle_deg())), sigma_pu, bound_pu};
 }
 
 grid::ArrangementPtr Switched::arrangement_of(const grid::Model& model, bool is_exact) const {
@@ -32,6 +70,12 @@ void Switched::add(const Switched& of_other_cell) {
   std::ranges::copy(of_other_cell.sections, std::back_inserter(sections));
 }
 
+std::optional<std::int32_t> Switched::moved_to(grid::BranchIndex branch, grid::End end) const {
+  const auto found = std::ranges::find_if(
+      moved_ends, [&](const MovedEnd& one) { return one.branch == branch && one.end == end; });
+  return found == moved_ends.end() ? std::nullopt : std::optional(found->number);
+}
+
 Switched describe_switched(const grid::Model& model, const grid::SwitchingState& switching,
                            const grid::Arrangement& arrangement, const estimation::State& state) {
   const grid::CellMap& cells = whole_of(model).cells;
@@ -39,10 +83,7 @@ Switched describe_switched(const grid::Model& model, const grid::SwitchingState&
   Switched switched{switching.code()};
   for (const auto& [number, bus, own] : state.sections) {
     if (model.part && cells.cell_of_bus(model.part->buses[bus]) != model.part->cell) continue;
-    const auto narrow = [](double value) { return static_cast<float>(value); };
-    switched.sections.push_back({number, buses[bus].number, own.status, narrow(std::abs(own.voltage_pu)),
-                                 narrow(to_degrees(std::arg(own.voltage_pu))), narrow(own.sigma_pu),
-                                 narrow(own.bound_pu + float_error_pu)});
+    switched.sections.push_back(BusSection::of(number, buses[bus].number, own));
   }
   const Structure& structure = arrangement.structure;
   for (const Structure::Move& move : structure.moves) {

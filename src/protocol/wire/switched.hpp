@@ -16,7 +16,13 @@ struct BusSection {
   estimation::BusStatus status{};
   float magnitude_pu = 0, angle_deg = 0, sigma_pu = 0, bound_pu = 0;  // NaN for none.
   MERIDIAN_FIELDS(number, bus, status, magnitude_pu, angle_deg, sigma_pu, bound_pu)
+  // Floats would spoil the flow on a branch of under 0.0001 pu, and released readers allow no more fields. So
+  // the two low bytes of the sigma hold what rounding took off the voltage. Not so before revision 6.
+  bool sigma_holds_rests = true;
 
+  static BusSection of(std::int32_t number, std::int32_t bus, const estimation::BusState& state);
+  [[nodiscard]] double whole_magnitude_pu() const;
+  [[nodiscard]] double whole_angle_deg() const;
   [[nodiscard]] estimation::BusState state() const;
 };
 
@@ -39,6 +45,8 @@ struct Switched {
   // What that makes of a model or a cell's. Null if it has no positions.
   [[nodiscard]] grid::ArrangementPtr arrangement_of(const grid::Model& model, bool is_exact = false) const;
   void add(const Switched& of_other_cell);
+  // The number of the bus or section that a branch's end is at, if that isn't the model's.
+  [[nodiscard]] std::optional<std::int32_t> moved_to(grid::BranchIndex branch, grid::End end) const;
 };
 
 // For a state that was solved on `model`, which may be a cell's.

@@ -10,9 +10,10 @@
 namespace meridian::wire {
 namespace {
 
-constexpr int tap_step_bits_max = 26;        // So that a move of up to `tap_move_max` has under 2^30 steps.
-constexpr double tap_move_max = 8;           // Only a ratio of two voltages near zero is further off.
-constexpr double flow_share_of_note = 0.02;  // No flow is known better than the default model error.
+constexpr int tap_step_bits_max = 26;         // So that a move of up to `tap_move_max` has under 2^30 steps.
+constexpr double tap_move_max = 8;            // Only a ratio of two voltages near zero is further off.
+constexpr double flow_share_of_note = 0.02;   // No flow is known better than the default model error.
+constexpr double impedance_reach_min = 1e-9;  // Less is rounding.
 
 auto tap_order(int order, const TapLayout& layout) {
   return [order, bits = layout.step_bits.data()](std::size_t i) {
@@ -51,10 +52,12 @@ CellTaps::CellTaps(const grid::Model& whole, CellId cell, estimation::Revision r
     is_step_up.push_back(changer.is_step_up);
     own.push_back(
         {changer.branch, network.buses[branch.from].number, network.buses[branch.to].number, branch.circuit});
+    if (changer.impedance_reach > impedance_reach_min)
+      own.back().steps =
+          std::make_shared<grid::TapChangerSteps>(steps_on(*network.equipment, changer.branch));
   }
   // By area, so that a subscriber to one area needs few of the sections. Step-ups have sections of their own,
-  // after
-  // the rest, so that a reader that doesn't expect them finds too many and misreads none.
+  // after the rest, so that a reader that doesn't expect them finds too many and misreads none.
   std::vector<std::int32_t> rows(own.size());
   std::iota(rows.begin(), rows.end(), 0);
   std::ranges::stable_sort(rows, {}, [&](std::int32_t row) {

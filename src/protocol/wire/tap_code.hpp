@@ -4,6 +4,7 @@
 
 #include "estimation/revision.hpp"
 #include "estimation/state.hpp"
+#include "grid/equipment/true_tap.hpp"
 #include "grid/model.hpp"
 
 namespace meridian::wire {
@@ -13,6 +14,8 @@ namespace meridian::wire {
 struct TapSetting {
   double ratio = no_value;
   double shift_rad = no_value;
+
+  [[nodiscard]] Complex phasor() const { return ratio * std::exp(Complex{0, shift_rad}); }
 };
 
 inline grid::BranchAdmittance admittance_at(grid::Branch branch, const TapSetting& setting) {
@@ -26,6 +29,7 @@ struct Transformer {
   std::int32_t bus = 0, to_bus = 0;  // Their numbers. The tap is at `bus`.
   std::string circuit;
   MERIDIAN_FIELDS(branch, bus, to_bus, circuit)
+  std::shared_ptr<const grid::TapChangerSteps> steps;  // Null unless its impedance changes with them.
 };
 
 using Transformers = std::shared_ptr<const std::vector<Transformer>>;

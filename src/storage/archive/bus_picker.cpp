@@ -130,7 +130,8 @@ PickedEstimate PickPlan::pick(ByteView estimate) const {
 
   take_findings(wire::decode_findings(sections.front()));
   if (record.is_extended()) {
-    wire::IslandSection section = wire::decode_island_section(sections[record.island_section()], cell);
+    wire::IslandSection section =
+        wire::decode_island_section(sections[record.island_section()], record.summary);
     picked.switched = moved_ends_in(estimate, section.switched);
     for (wire::LoneCopiesRecord& copies : section.lone_copies) {
       std::erase_if(copies.stations, [&](StationId id) {
@@ -161,7 +162,7 @@ wire::Switched PickPlan::moved_ends_in(ByteView estimate, const wire::Switched& 
     picked.moved_ends.push_back(end);
     if (const auto section = std::ranges::find(all.sections, end.number, &wire::BusSection::number);
         section != all.sections.end()) {
-      picked.sections.push_back(*section);
+      picked.sections.push_back(wire::BusSection::of(section->number, section->bus, section->state()));
       continue;
     }
     // It has gone to another of the model's buses, which may be in any chunk. The row after the last has no
@@ -170,8 +171,7 @@ wire::Switched PickPlan::moved_ends_in(ByteView estimate, const wire::Switched& 
     if (!whole) whole.emplace(wire::decode_estimate(estimate, *model).buses).resize(in_record.size() + 1);
     const auto number_of = [this](grid::BusIndex bus) { return model->network.buses[bus].number; };
     const std::size_t row = std::ranges::find(in_record, end.number, number_of) - in_record.begin();
-    picked.sections.push_back(
-        {end.number, end.number, whole->status_at(row), whole->magnitude_pu[row], whole->angle_deg[row]});
+    picked.sections.push_back(wire::BusSection::of(end.number, end.number, whole->at(row)));
   }
   return picked;
 }

@@ -1,6 +1,7 @@
 #include "web/rendering.hpp"
 
 #include "client/json.hpp"
+#include "client/true_taps.hpp"
 #include "grid/cell_model.hpp"
 #include "grid/topology.hpp"
 
@@ -18,6 +19,17 @@ TapColumns columns_of(const wire::Taps& taps) {
     columns.branches.push_back((*taps.transformers)[row].branch);
     columns.ratios.push_back(taps.settings[row].ratio);
     columns.shifts_deg.push_back(to_degrees(taps.settings[row].shift_rad));
+  }
+  return columns;
+}
+
+TrueTapColumns columns_of(const std::map<grid::BranchIndex, grid::TrueTap>& taps) {
+  TrueTapColumns columns;
+  for (const auto& [branch, tap] : taps) {
+    columns.branches.push_back(branch);
+    columns.ratios.push_back(tap.ratio);
+    columns.shifts_deg.push_back(to_degrees(tap.shift_rad));
+    columns.steps.push_back(tap.steps);
   }
   return columns;
 }
@@ -148,6 +160,7 @@ std::string Rendering::render_binary(const client::Estimate& whole, client::Esti
   bytes += framed(LooseBounds{part.buses.loose_bound_pu});
   if (!part.islands.empty()) bytes += framed(SplitAreas{part.islands});
   if (!part.taps.settings.empty()) bytes += framed(columns_of(part.taps));
+  if (const auto stepped = client::true_taps(part); !stepped.empty()) bytes += framed(columns_of(stepped));
   bytes += framed<wire::Delivery>(part);
   if (with_flows_) {
     client::FlowColumns flows = calculator_->flows(whole);
@@ -176,6 +189,7 @@ Json Rendering::describe_flows(const client::Estimate& whole) const {
   const grid::Network& network = model_->network;
   const client::FlowColumns flows = calculator_->flows(whole);
   const std::vector<const wire::TapSetting*> taps = whole.taps.by_branch(network.branches.size());
+  const auto stepped = client::true_taps(whole);
   std::vector<bool> selected(network.buses.size());
   for (const grid::BusIndex row : selection_.rows) selected[row] = true;
   Json list = Json::array();
@@ -196,6 +210,10 @@ Json Rendering::describe_flows(const client::Estimate& whole) const {
     if (!std::isnan(flows.mw[index])) entry.update({{"mw", flows.mw[index]}, {"mvar", flows.mvar[index]}});
     if (!std::isnan(flows.mw[index]) && taps[index] != nullptr)
       entry.update({{"ratio", taps[index]->ratio}, {"shift", to_degrees(taps[index]->shift_rad)}});
+    const auto found = stepped.find(static_cast<grid::BranchIndex>(index));
+    if (std::isnan(flows.mw[index]) || found == stepped.end()) continue;
+    const auto& [steps, ratio, shift_rad] = found->second;
+    entry.update({{"steps", steps}, {"true_ratio", ratio}, {"true_shift", to_degrees(shift_rad)}});
   }
   return list;
 }

@@ -57,6 +57,13 @@ struct TapColumns {
   MERIDIAN_FIELDS(branches, ratios, shifts_deg)
 };
 
+// Follows those if any transformer's impedance changes with its step, and gives where such taps really stand.
+struct TrueTapColumns : TapColumns {
+  static constexpr std::uint8_t kind = 0x9E;
+  std::vector<std::vector<std::int32_t>> steps;
+  MERIDIAN_FIELDS(branches, ratios, shifts_deg, steps)
+};
+
 // In a binary answer on a site of several cells, precedes each delivery.
 struct Cells {
   struct Entry {

@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "client/json.hpp"
+#include "client/true_taps.hpp"
 #include "estimation/finding_names.hpp"
 #include "web/topology_queries.hpp"
 #include "wire/estimate_record.hpp"
@@ -20,11 +21,30 @@ struct Seen {
   Slot slot = 0;
   grid::ModelPtr model;
   wire::Switched switched;
-  std::vector<estimation::Finding> findings;  // Of branches and buses, by the cells that own them.
-  std::map<grid::BranchIndex, wire::TapSetting> taps;
-  std::map<grid::BranchIndex, Complex> across_taps;  // The `to` bus's voltage over the `from` bus's.
+  std::vector<estimation::Finding> findings;        // Of branches and buses, by the cells that own them.
+  std::map<grid::BranchIndex, grid::TrueTap> taps;  // With no steps where the model states none.
   std::set<CellId> missing_cells;  // They have no such estimate, so nothing is known of their points.
 };
+
+void add_taps(const wire::EstimateRecord& record, Seen& seen) {
+  for (std::size_t row = 0; row < record.taps.settings.size(); ++row) {
+    const auto [ratio, shift_rad] = record.taps.settings[row];
+    seen.taps[(*record.taps.transformers)[row].branch] = {{}, ratio, shift_rad};
+  }
+  const grid::Model& model = *seen.model;
+  if (!model.network.equipment) return;
+  // With the far ends of its tie lines.
+  client::Estimate estimate{wire::Delivery{{}, {}, record.buses, record.taps, {}, record.switched}};
+  std::vector<std::int32_t> numbers;
+  for (const grid::BusIndex bus : model.cells.buses_of(record.cell))
+    numbers.push_back(model.network.buses[bus].number);
+  estimate.bus_numbers = client::share(numbers);
+  const auto steps_of = [&](const wire::Transformer& transformer) {
+    return std::make_shared<const grid::TapChangerSteps>(
+        steps_on(*model.network.equipment, transformer.branch));
+  };
+  for (auto& [branch, tap] : client::true_taps(estimate, steps_of)) seen.taps[branch] = std::move(tap);
+}
 
 Seen read_seen(archive::ArchiveReader& archive, Slot slot) {
   const site::Site& site = *archive.site();
@@ -62,16 +82,7 @@ Seen read_seen(archive::ArchiveReader& archive, Slot slot) {
               : finding.reason == Reason::switches_disagree && cells.cell_of_bus(finding.index) == cell)
         seen.findings.push_back(finding);
     }
-    const auto voltage_at = [&, buses = cells.buses_of(cell)](grid::BusIndex bus) -> Complex {
-      const auto found = std::ranges::equal_range(buses, bus);
-      return found.empty() ? no_value : record.buses.at(found.begin() - buses.begin()).voltage_pu;
-    };
-    for (std::size_t row = 0; row < record.taps.settings.size(); ++row) {
-      const grid::BranchIndex index = (*record.taps.transformers)[row].branch;
-      const grid::Branch& branch = seen.model->network.branches[index];
-      seen.taps[index] = record.taps.settings[row];
-      seen.across_taps[index] = voltage_at(branch.to) / voltage_at(branch.from);
-    }
+    add_taps(record, seen);
   }
   return seen;
 }
@@ -178,7 +189,7 @@ class TopologyView {
       if (report == nullptr || report->quality == grid::Quality::invalid) continue;
       const auto estimated = seen_.taps.find(branch_of(point));
       if (estimated == seen_.taps.end()) continue;
-      const auto [ratio, shift_rad] = estimated->second;
+      const auto& [steps, ratio, shift_rad] = estimated->second;
       if (is_far_from(point, report->value, estimated->second))
         add(identify(point), fmt::format("{:g}", report->value),
             fmt::format("ratio {:.4f}, shift {:.1f} degrees", ratio, to_degrees(shift_rad)));
@@ -205,37 +216,23 @@ class TopologyView {
     return point.kind == Kind::tap ? equipment_->taps[point.index].branch : point.index;
   }
 
+  // Another tap changer on the branch may move the other of ratio and shift.
   [[nodiscard]] bool is_far_from(const switching::Point& point, float value,
-                                 const wire::TapSetting& estimated) const {
+                                 const grid::TrueTap& estimated) const {
     if (point.kind == Kind::ratio) return std::abs(estimated.ratio - value) > ratio_gap_max;
     const grid::Steps<grid::TapStep>& steps = equipment_->taps[point.index].steps;
-    return !steps.has(std::lround(value)) ||
-           gap_to_step(point, static_cast<std::int32_t>(value), estimated) > 1;
+    if (!steps.has(std::lround(value))) return true;
+    const grid::TapStep& step = steps.at(static_cast<std::int32_t>(std::lround(value)));
+    return steps.values.front().shift_rad != steps.values.back().shift_rad
+               ? std::abs(estimated.shift_rad - step.shift_rad) > shift_gap_max_rad
+               : std::abs(estimated.ratio - step.tap) > ratio_gap_max;
   }
 
   [[nodiscard]] std::optional<std::int32_t> estimated_step(const switching::Point& point) const {
     const auto estimated = point.kind == Kind::tap ? seen_.taps.find(branch_of(point)) : seen_.taps.end();
-    if (estimated == seen_.taps.end() || std::isnan(estimated->second.ratio)) return std::nullopt;
-    const grid::Steps<grid::TapStep>& steps = equipment_->taps[point.index].steps;
-    const auto gap_to = [&](std::int32_t step) { return gap_to_step(point, step, estimated->second); };
-    return std::ranges::min(
-        std::views::iota(steps.lowest, steps.lowest + static_cast<std::int32_t>(steps.values.size())), {},
-        gap_to);
-  }
-
-  // As a share of the most that passes for agreement. Another tap changer on the branch may move the other of
-  // ratio and shift.
-  [[nodiscard]] double gap_to_step(const switching::Point& point, std::int32_t number,
-                                   const wire::TapSetting& estimated) const {
-    const grid::Steps<grid::TapStep>& steps = equipment_->taps[point.index].steps;
-    const grid::TapStep& step = steps.at(number);
-    // The estimate's setting gives the flow with the model's impedance. This one gives it with the step's.
-    const Complex across = seen_.across_taps.at(branch_of(point));
-    const Complex drop = std::exp(Complex{0, -estimated.shift_rad}) / double{estimated.ratio} - across;
-    const Complex setting = 1.0 / (across + drop * step.impedance_pu / steps.at(steps.position).impedance_pu);
-    return steps.values.front().shift_rad != steps.values.back().shift_rad
-               ? std::abs(std::arg(setting * std::polar(1.0, -step.shift_rad))) / shift_gap_max_rad
-               : std::abs(std::abs(setting) - step.tap) / ratio_gap_max;
+    if (estimated == seen_.taps.end() || estimated->second.steps.empty()) return std::nullopt;
+    const auto earlier = std::span(equipment_->taps).first(point.index);
+    return estimated->second.steps.at(std::ranges::count(earlier, estimated->first, &grid::Tap::branch));
   }
 
   [[nodiscard]] std::pair<grid::NodeIndex, grid::NodeIndex> nodes_of(const switching::Point& point) const {

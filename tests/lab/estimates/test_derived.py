@@ -1,12 +1,13 @@
 """A flow, an angle or a frequency has only the status that it has earned."""
 
+import math
 from dataclasses import replace
-from itertools import combinations
+from itertools import combinations, islice
 
 import pytest
 from asking import flow_of, frequency_of, promise_estimates_lack, report, running, scada_api
 from circuit import LINE, TRUSTED, Circuit, chain, edit_branches, polar, tripped
-from lab import edit_rows, estimates, following, promise
+from lab import bus_of, edit_rows, estimates, following, promise
 from meridian import Estimate, Site, Subscription
 from substations import Substations
 
@@ -122,6 +123,18 @@ def test_no_angle_is_given_between_islands_that_a_coupler_parted(lab):
         angles="1,5")
 
 
+def test_no_angle_is_given_across_an_unmetered_split_whose_parts_slip(lab):
+    grid = chain(6)
+    grid = replace(grid, meters=grid.meters | {3: [2], 4: [5]})
+    site = running(lab, grid, apart=[4, 5, 6])
+    site.become(tripped(grid, (3, 4)))
+    for station in 4, 5, 6:
+        site.meters[station].hz = 60.51
+    following(site.feed, 4)  # Two whole turns.
+    promise_estimates_lack(
+        site, lambda one: one["angles"][0]["status"] != "unobservable" and one["angles"], angles="1,6")
+
+
 def test_a_cells_correction_does_not_call_other_cells_flows_unobservable(lab):
     site = running(lab, chain(40), "--cells", 2, apart=[1])
     meter, prompt = site.meters[1], site.meters[1].measure
@@ -150,3 +163,28 @@ def test_python_can_work_out_the_flow_on_a_very_short_branch(lab):
             near, far = (polar(record.vm[row], record.va[row]) for row in (1, 2))
             mva = 100 * abs(near * (near - far) / 1e-5j)
             promise(not abs(mva - truth) > 1, f"{truth:.1f} MVA come out as {mva:.1f}")
+
+
+def test_json_and_python_give_the_flow_on_a_very_short_branch_at_a_split_section(lab):
+    lines = dict.fromkeys([(1, 2), (2, 3), (1, 3), (4, 5), (1, 5)], LINE) | {(103, 4): 1e-5j, (3, 103): 1e-6j}
+    grid = Substations(lines, dict.fromkeys([2, 3, 103, 4], 60 + 10j), {1: 1.02})
+    site = running(lab, grid, hz=60.213)
+    site.become(split := tripped(grid, (3, 103)))
+    report(scada_api(site), {"id": "C3", "closed": False})
+    site.feed.next(lambda one: "sections" in one)
+    truth = 100 * abs(split.voltage[103] * split.current(103, 4))
+
+    def errors_mva(ends):
+        mva = [100 * abs(near * (near - far) / 1e-5j) for near, far in ends]
+        return [abs(one - truth) for one in mva if not math.isnan(one)]
+
+    def voltage(entry):
+        return polar(entry.get("vm", math.nan), entry.get("va", 0))
+
+    in_json = errors_mva((voltage(one["sections"][0]), voltage(bus_of(one, 4)))
+                         for one in estimates(following(site.feed, 5)))
+    with Subscription(Site.load(site.folder)) as feed:
+        records = islice((one for one in feed if isinstance(one, Estimate)), 150)
+        in_python = errors_mva([polar(end.vm, end.va) for end in (one.sections[0], one.at(4))]
+                               for one in records)
+    assert max(in_json) <= 1 and max(in_python) <= 1

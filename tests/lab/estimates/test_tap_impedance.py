@@ -2,10 +2,11 @@
 
 import re
 
-from asking import await_estimate, report, running, scada_api, topology
+from asking import await_estimate, flow_of, report, running, scada_api, topology
 from circuit import LINE, Circuit, estimate
 from harness import meridian, wait_for
 from lab import edit_rows, following, promise
+from meridian import Estimate, Site, Subscription
 from substations import Cgmes
 
 
@@ -59,3 +60,16 @@ def test_such_a_taps_step_is_published_and_a_right_report_is_no_disagreement(lab
     assert not topology(api)["disagreements"]
     (tap,) = [point for point in topology(api, all="true")["points"] if point["kind"] == "tap"]
     assert tap["estimated_position"] == 12
+
+    def is_at_step_12(steps, ratio, shift):
+        return list(steps) == [12] and abs(ratio - 1 / 1.15) < 0.002 and abs(shift) < 0.1
+
+    def is_so_in_json(entry):
+        return is_at_step_12(*(entry.get(key, ()) for key in ("steps", "true_ratio", "true_shift")))
+
+    site.feed.next(lambda one: any(map(is_so_in_json, one.get("taps", []))))
+    await_estimate(site, lambda one: is_so_in_json(one["taps"][0]) and is_so_in_json(flow_of(one, 2, 3)))
+    with Subscription(Site.load(site.folder)) as feed:
+        record = next(one for one in feed if isinstance(one, Estimate) and one.true_taps())
+    assert is_at_step_12(*record.true_taps()[record.transformers[0]])
+    assert abs(record.shift[0]) > 1, "the setting for flows still goes with the model's impedance"

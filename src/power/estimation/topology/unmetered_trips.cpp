@@ -14,8 +14,10 @@ namespace {
 constexpr double unmetered_memory_s = 0.3;
 constexpr Duration stale_after = 2s;
 constexpr Duration named_for = 600s;  // At most, since nothing but history says so.
-// An island's ends come together again at every turn. This covers a slip of 0.04 Hz or more.
+// An island's ends come together again at every turn. They have rejoined once the angle between them has
+// stayed within 15° for this long, which no slip of over 0.004 Hz allows.
 constexpr Duration parted_for = 10s;
+constexpr double steady_cosine_min = 0.966;
 // How nearly the loads must have stayed, as shares of the flow that the model gives the branch.
 constexpr double trip_share = 0.25;
 constexpr double lasting_share = 0.5;
@@ -55,17 +57,30 @@ std::optional<UnmeteredTrips::Powers> UnmeteredTrips::powers_at(BranchIndex bran
   return powers;
 }
 
-// By over 60°, leaving aside a phase shift. A fault can do that too, but only to a voltage that has sagged.
-bool UnmeteredTrips::ends_have_parted(BranchIndex branch, const solver::Solution& solution) const {
-  constexpr double cosine_min = 0.5;
+// The direction from one end's voltage to the other's, leaving aside a phase shift. A fault can turn that far
+// too, but only with a voltage that has sagged, so there is none then.
+std::optional<Complex> UnmeteredTrips::turn_across(BranchIndex branch,
+                                                   const solver::Solution& solution) const {
   constexpr double sound_voltage_pu = 0.8;
   const auto [from, to] = layout_->rows->ends_of(branch);
   const Complex idle_pu =
       layout_->end_model(branch, grid::End::from).per_voltage * solution.voltages_pu[from];
   const Complex to_pu = solution.voltages_pu[to];
-  return solution.variances[from] + solution.variances[to] <= square(observable_sigma_max_pu) &&
-         std::min(std::norm(idle_pu), std::norm(to_pu)) > square(sound_voltage_pu) &&
-         (idle_pu * std::conj(to_pu)).real() < cosine_min * size_of(idle_pu * to_pu);
+  if (!(solution.variances[from] + solution.variances[to] <= square(observable_sigma_max_pu) &&
+        std::min(std::norm(idle_pu), std::norm(to_pu)) > square(sound_voltage_pu)))
+    return std::nullopt;
+  return idle_pu * std::conj(to_pu) / size_of(idle_pu * to_pu);
+}
+
+// The ends of a closed branch are never over 60° apart.
+void UnmeteredTrips::follow_slip(Memory& memory, Instant time, Complex turn) {
+  constexpr double cosine_min = 0.5;
+  const bool was_parted = time < memory.parted_until;
+  const bool slips_on = was_parted && (turn * std::conj(memory.parted_turn)).real() < steady_cosine_min;
+  if (turn.real() >= cosine_min && !slips_on) return;
+  if (!was_parted) memory.parted_since = time;
+  memory.parted_until = time + parted_for;
+  memory.parted_turn = turn;
 }
 
 void UnmeteredTrips::update(Memory& memory, Instant time, Powers now) {
@@ -121,10 +136,9 @@ void UnmeteredTrips::follow(Instant time, const solver::Solution& solution, cons
                             const Selection& selection, Team& team) {
   gather(team, static_cast<int>(memories_.size()), 256, suspects_, [&](int index, auto& found) {
     Memory& memory = memories_[index];
-    if (selection.closed(memory.branch) && ends_have_parted(memory.branch, solution)) {
-      if (time >= memory.parted_until) memory.parted_since = time;
-      memory.parted_until = time + parted_for;
-    }
+    if (const auto turn =
+            selection.closed(memory.branch) ? turn_across(memory.branch, solution) : std::nullopt)
+      follow_slip(memory, time, *turn);
     if (time < memory.parted_until) found.emplace_back(memory.branch, memory.parted_since);
     const std::optional<Powers> now = powers_at(memory.branch, solution, selection, injections);
     if (!now) return;

@@ -41,12 +41,15 @@ class UnmeteredTrips {
     Complex before;  // The flow until it tripped.
     double step_squared = 0;
     Instant parted_since, parted_until = Instant::min();
+    Complex parted_turn;  // Across it, when that was last put off.
   };
 
   [[nodiscard]] std::optional<Powers> powers_at(BranchIndex branch, const solver::Solution& solution,
                                                 const Selection& selection,
                                                 const BusInjections& injections) const;
-  [[nodiscard]] bool ends_have_parted(BranchIndex branch, const solver::Solution& solution) const;
+  [[nodiscard]] std::optional<Complex> turn_across(BranchIndex branch,
+                                                   const solver::Solution& solution) const;
+  static void follow_slip(Memory& memory, Instant time, Complex turn);
   static void update(Memory& memory, Instant time, Powers now);
 
   const Layout* layout_;
