@@ -366,7 +366,8 @@ void Keeper::clean(Instant now) {
        saves_accounts = is_due(next_accounts_saving_, between_accounts_savings),
        logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())](Window until) {
         Disk& disk = host_.disk();
-        for (const std::string& name : logs) unless_unusable([&] { reserve_.for_segments().remove(name); });
+        // A burst of writes may have taken the room for small files, so that comes back before the reserve.
+        for (const std::string& name : logs) unless_unusable([&] { disk.remove(name); });
         reserve_.keep(segment_store_.largest_window_bytes());
         reserve_.set_deleting(disk.free_bytes() < reserve_.wanted_bytes() &&
                               retention_.has_overdue(segment_store_));

@@ -57,7 +57,9 @@ class Store final : public node::Node {
       WindowSet owed;
       for (const archive::ShardCoverage& shard : coverage_.of_shards({0, archive::window_end}, false))
         owed.add(WindowSet(shard.owed));
-      return owed;
+      // Settling one can take repair, which takes room. One that isn't settled still shows that a kind is
+      // gone.
+      return keeper_.needs_summaries_for_room() ? owed.without(coverage_.receipts()) : owed;
     };
     keeper_.others_have_read_theirs = [this] { return coverage_.others_have_read_theirs(); };
     add_gauge("summary_pages_waiting", "Pages in which summaries are still to be made",

@@ -31,6 +31,7 @@ struct Completeness {
       "three stores stopped together or had new or old disks, so it is unknown whether more frames were "
       "saved";
   static constexpr const char* unknown = "it is unknown whether all published estimates were saved";
+  static constexpr const char* overdue = "the estimators have yet to save some estimates";
 
   std::set<std::string> doubts;  // In words: why something that was saved may be missing from the result.
   std::set<std::string> assumptions{};  // In words: what a complete result rests on, and nothing can show.

@@ -74,7 +74,7 @@ const char* UnknownSpans::words_for(Cause cause) {
     case Cause::recorded:
       return Completeness::unknown;
     case Cause::overdue:
-      return "the estimators have yet to save some estimates";
+      return Completeness::overdue;
     case Cause::no_account:
       return "too few estimators are up to say what they published";
     case Cause::presumed:

@@ -90,21 +90,22 @@ bool SummaryMaker::awaits_vouchers(const SummaryLabel* label, const Held& held) 
          std::cmp_less(std::ranges::count_if(held.blocks_by_store, is_more), archive::copies);
 }
 
-bool SummaryMaker::make_some(WindowSpan span, Window count_max) {
+bool SummaryMaker::make_some(WindowSpan span, Window count_max, Purpose purpose) {
   index_ = files_.index({family_, archive::page_start(span.from)});
   WindowSet news;
   for (const auto& [window, held] : ask_holdings(span, false)) {
     const SummaryLabel* before = index_->find(window);
     const bool awaits_sightings = !held.sightings.empty() && window + site_.sightings_after >= sealed_until_;
     if (awaits_sightings || awaits_vouchers(before, held)) continue;
+    if (purpose == Purpose::making_room && held.blocks.empty()) continue;
     if (!is_judged_alike(before, held) || !before->was_made_from(held.blocks)) news.add({window, window + 1});
   }
   return std::ranges::any_of(news.spans(), [&](WindowSpan some) {
-    return make({some.from, std::min(some.until, some.from + count_max)});
+    return make({some.from, std::min(some.until, some.from + count_max)}, purpose);
   });
 }
 
-bool SummaryMaker::make(WindowSpan span) {
+bool SummaryMaker::make(WindowSpan span, Purpose purpose) {
   const std::map<Window, Held> holdings = ask_holdings(span, !family_.is_of_estimates());
   std::map<Window, archive::Sheet> before;
   const FamilyPage key{family_, archive::page_start(span.from)};
@@ -114,12 +115,14 @@ bool SummaryMaker::make(WindowSpan span) {
   }
   auto [sheets, completeness] = read(span, holdings, before);
   if (errands_.failures() != failures_at_start_) return false;
-  const bool are_lasting = std::ranges::all_of(completeness.doubts, is_lasting);
+  const bool are_lasting = std::ranges::all_of(completeness.doubts, [&](const std::string& doubt) {
+    return is_lasting(doubt) || (purpose == Purpose::making_room && doubt.starts_with(Completeness::overdue));
+  });
   if (!completeness.complete() &&
       span.until - span.from > 1) {  // A doubt mustn't mark the others, or hold up earlier ones.
     const Window middle = std::midpoint(span.from, span.until);
-    const bool has_made_any = make({span.from, middle});
-    return (are_lasting && make({middle, span.until})) || has_made_any;
+    const bool has_made_any = make({span.from, middle}, purpose);
+    return (are_lasting && make({middle, span.until}, purpose)) || has_made_any;
   }
   if (!are_lasting) return false;
 

@@ -10,13 +10,20 @@ namespace meridian::store {
 // them all. So a summary has at least what it says it was made from.
 class SummaryMaker {
  public:
+  enum class Purpose : std::uint8_t {
+    usual,
+    // Full stores must delete these windows' blocks. Estimates that are still to be saved wait for that room,
+    // so the summary doesn't wait for them, and is doubted.
+    making_room,
+  };
+
   // Windows from `sealed_until` on may still get live frames. Those that are `unverified` are read afresh.
   SummaryMaker(const SummarySite& site, Family family, const archive::Currency& currency, Errands& errands,
                NodeId self, SummaryFiles& files, Window sealed_until, WindowSet unverified);
 
   // Makes the first few of the span that can be made now and would be news. It lies within a page. False if
   // there were none.
-  bool make_some(WindowSpan span, Window count_max);
+  bool make_some(WindowSpan span, Window count_max, Purpose purpose);
 
  private:
   // What the stores hold between them.
@@ -34,7 +41,7 @@ class SummaryMaker {
   [[nodiscard]] bool is_judged_alike(const SummaryLabel* label, const Held& held) const;
   [[nodiscard]] bool is_final(const SummaryLabel& label) const;
   [[nodiscard]] bool awaits_vouchers(const SummaryLabel* label, const Held& held) const;
-  bool make(WindowSpan span);
+  bool make(WindowSpan span, Purpose purpose);
   Read read(WindowSpan span, const std::map<Window, Held>& holdings,
             std::map<Window, archive::Sheet>& before);
   [[nodiscard]] LabelledTable label(Window window, const archive::Sheet& sheet, const Held& held,

@@ -57,9 +57,9 @@ void SummaryRound::run() {
   currency_ = archive::judge_summaries(reader_, setting_.site->basis, family_, windows, ample);
   if (!currency_.states.contains(setting_.self)) return;
   holdings_.on_deleted_elsewhere(kind_of_family(family_), currency_.expired);
-  progress_.is_maker = is_maker();
   progress_.needs_room =
       std::ranges::any_of(currency_.states | std::views::values, &archive::SummaryStates::needs_room);
+  progress_.is_maker = is_maker();
 
   for (const Window page : newest) tend(page);
   const std::size_t open_before = open.size();
@@ -279,24 +279,34 @@ WindowSet SummaryRound::settled() const {
   return settled;
 }
 
-// Two at once would only waste work.
+// Two at once would only waste work. Full stores may all be unable to catch up until they have deleted.
 bool SummaryRound::is_maker() const {
-  const auto first = std::ranges::find_if(home_.keepers, [&](NodeId keeper) {
-    const auto states = currency_.states.find(keeper);
-    return states != currency_.states.end() && states->second.can_make &&
-           states->second.vouches[home_.own_shard] != 0;
-  });
-  return first != home_.keepers.end() && *first == setting_.self;
+  for (const bool must_vouch : {true, !progress_.needs_room}) {
+    const auto first = std::ranges::find_if(home_.keepers, [&](NodeId keeper) {
+      const auto states = currency_.states.find(keeper);
+      return states != currency_.states.end() && states->second.can_make &&
+             (!must_vouch || states->second.vouches[home_.own_shard] != 0);
+    });
+    if (first != home_.keepers.end()) return *first == setting_.self;
+  }
+  return false;
 }
 
 bool SummaryRound::make(const WindowSet& wanted, const WindowSet& unverified) {
   SummaryMaker maker(*setting_.site, family_, currency_, errands_, setting_.self, files_, sealed_until_,
                      unverified);
   WindowSet possible = wanted.shared_with(settled());
-  if (setting_.makes_only_overdue)
-    possible = possible.shared_with(setting_.retention.past_time[kind_of_family(family_)]);
-  const bool made = std::ranges::any_of(
-      possible.spans(), [&](WindowSpan span) { return maker.make_some(span, setting_.made_at_once); });
+  const WindowSet& past_time = setting_.retention.past_time[kind_of_family(family_)];
+  if (setting_.makes_only_overdue) possible = possible.shared_with(past_time);
+  // Nobody need vouch for these yet. The maker's read is complete if all five answer it.
+  const WindowSet in_the_way = progress_.needs_room ? wanted.shared_with(past_time) : WindowSet{};
+  const auto make_any = [&](const WindowSet& windows, SummaryMaker::Purpose purpose) {
+    return std::ranges::any_of(windows.spans(), [&](WindowSpan span) {
+      return maker.make_some(span, setting_.made_at_once, purpose);
+    });
+  };
+  const bool made = make_any(in_the_way, SummaryMaker::Purpose::making_room) ||
+                    make_any(possible, SummaryMaker::Purpose::usual);
   has_made |= made;
   has_more |= made && possible.overlaps({0, sealed_until_ - 1});
   return made;
