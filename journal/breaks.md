@@ -46,3 +46,13 @@ Had orderly outages been doubted, the witnesses could all have gone. As they are
 - The first rule counted three members that vouch. A handover with two machines lost then left a doubt, as the newcomer isn't sure yet. It now counts those that don't vouch, among all six.
 - Breaks first doubted summaries too. A trend was then incomplete for good once its frames were deleted, even if none had been missing. A summary's own label says that, so it now decides.
 - 40 of the stores' tests failed at first, all by added doubt. In 16 of them only the test's own setup had killed the stores. The others crash three together, and now allow that doubt and no other.
+
+## Clocks that are behind at the start
+
+A tester put all machines back to a snapshot, and booted them with their clocks a minute behind. The break was recorded as ending before it began, and 600 lost frames read as complete. A store now keeps the break's end as a time since its own start, and moves it with every step forward until the stations have borne the time out. With such starts added, the property hid a loss in 10 of 20 seeds before, and in none of 40 after.
+
+Clocks that are ahead still put the end too late, which only adds doubt. Recording the break only once the time is proven was rejected, since a site with no stations would then never record one.
+
+## Can the doubt end sooner?
+
+This was argued, and nothing was built. The doubt covers the outage, and the windows with no receipt. A frame of any of those slots may have been acknowledged in the last moment before the crash, and a snapshot from just before that moment leaves the same disks and the same marks. The stores may also have run unseen during the outage. So no store or estimator has evidence that would shorten it. The evidence that exists is already used: a span is whole if its stations have every frame that was due. The property's stations send one frame in thirty, so its 60% is the worst case. Only the writers know more, and they stop with the stores in most of its runs.

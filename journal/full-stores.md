@@ -35,3 +35,19 @@ Deleting only the estimates from full stores of 80 MB still stops at the window 
 The property first also asked that every store catch up between the rounds. The old code failed that in all 30 seeds, and the new code still did in most. As stores fill one after another, each holds its own parts of many blocks. A catch-up copies every version that three others don't have, and on so small a disk that is more than the reserve.
 
 The first guess was the limit of eight windows that a catch-up may borrow. Lifting it changed no figure. The real cure is to compare the versions item by item, and to copy only what fewer than three machines hold. It wasn't built. Such a store stays behind until room is made, and reads meanwhile use the others.
+
+## Nothing that deletion waits for may wait for room
+
+Logging on real processes showed what the last window was waiting for. The property had missed it because it sent no estimates, and its estimators said that they had nothing to save. It now sends estimates and corrections, names the unsaved ones in the accounts, shortens either kind or both, lets all five restart with no summaries made, and may lose a store. It found three circles.
+
+| Deletion waited for | Which waited for | Now, while a store is over 90% full |
+|---|---|---|
+| A settled receipt | Repair of a second version that had reached one or two stores. The earlier cure covered only slots with nothing on three. | Any receipt will do. It lists what three machines held, and so still shows that the kind is gone. |
+| The summary | The estimators, which had yet to save that window's last estimates | The summary of a window that is past its time is made without them, and is doubted. |
+| A maker | A store that had caught up, which takes room after a restart | Any keeper makes it. A read is complete if all five answer. |
+
+A fourth fault showed in 1 of 90 seeds. A burst of writes took the room for small files down to 340 KB, and the reserve then took all that the log's removal freed. That room now comes back first.
+
+The first form of the wider property failed 19 of 24 seeds on the old code, and its last form passes 120 of 120. The forms differ, as some of the first failures were the test's own: a starved worker never ends the job that it has, and two stores may keep frames that were never acknowledged.
+
+Comparing blocks item by item was designed again, and again not built. Merging even one frame writes its whole block anew, so the catch-up would still need about a window. It would have made the third circle rarer, and not ended it.

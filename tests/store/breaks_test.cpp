@@ -107,7 +107,12 @@ TEST(Breaks, HideNoLossUnderAnyFaultsOfDisks) {
       }
       if (random.chance(0.1)) site.reinstall_all();
       site.rig.world.run_for(random.pick<Duration>({0s, 20s}));
+      // Machines may boot with their clocks behind, until the time service sets them.
+      const Duration behind = share_stopped == 1 && (seed + round) % 3 == 0 ? 60s : 0s;
+      for (SimulatedHost* host : site.machines) host->step_clock(-behind);
       site.start_all();
+      for (SimulatedHost* host : site.machines) host->step_clock(behind);
+      if (behind > 0s) site.rig.world.run_for(200ms);
 
       for (const Slot slot : site.lost_slots()) {
         if (lost_before.insert(slot).second && (is_of_an_orderly_stop || slot == backfilled))

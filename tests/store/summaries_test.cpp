@@ -23,9 +23,9 @@ TEST_F(Summaries, GiveWhatTheFramesAndEstimatesGiveAlsoForPartsOfWindows) {
 }
 
 TEST_F(Summaries, KeepAFrameThatOneConcentratorSpeaksAgainst) {
-  const auto used = [&] { return trend(1).series.at(2).points.at(0).count; };
+  const auto point = [&] { return trend(1).series.at(2).points.at(0); };
   await_summaries();
-  const auto before = used();
+  const archive::TrendPoint before = point();
   SampleFrame copy = rig.station(3).frame(past.from);
   copy.delay_ms = wire::code_of_early_stamp;
   ASSERT_EQ(rig.save(1, copy), Outcome::saved);
@@ -35,7 +35,8 @@ TEST_F(Summaries, KeepAFrameThatOneConcentratorSpeaksAgainst) {
       std::ranges::find(site.nodes, rig.concentrators[1]->self(), &site::NodeSpec::id)->banned = is_banned;
     });
     await_summaries();
-    EXPECT_EQ(used(), is_banned ? before : before - 1);
+    EXPECT_EQ(point().count, before.count);
+    EXPECT_EQ(point().late, is_banned ? before.late : before.late + 1);
   }
 }
 

@@ -83,6 +83,30 @@ TEST_F(Summaries, DISABLED_ThatWereMadeWithoutTheSecretGiveNoForgeryOnceTheirFra
   EXPECT_LE(used, count);
 }
 
+TEST_F(Summaries, ThatWereMadeWithoutTheSecretAreNeverGivenAsSoundOnceTheirFramesAreDeleted) {
+  rig.change_site([](site::Site& site) { site.release = site::Release::v0_4; });
+  await_summaries();
+  keep(15s, {}, 0s);
+  rig.flow(120s, 60);
+  ASSERT_EQ(frames_and_estimates().first, -1);
+  plant_unverified_summary(rig, past);
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  for (const int store : {0, 1, 2, 3, 4}) {
+    replace({store});
+    rig.world.run_for(10s);
+    for (const Slot width : {1, 2, 10, 100}) {
+      const archive::SlotRange range{past.from + 1, past.from + width * archive::window_slots};
+      for (const std::size_t points : {1, 1000})
+        EXPECT_TRUE(viewed(rig, range, points).second.contains(archive::Completeness::unchecked)) << width;
+    }
+    archive::ArchiveReader reader = rig.reader();
+    EXPECT_TRUE(archive::report_stations(reader, {past})
+                    .completeness.doubts.contains(archive::Completeness::unchecked));
+    EXPECT_EQ(viewed(rig, {past.from + archive::window_slots, past.until}, 1).second,
+              std::set<std::string>{});
+  }
+}
+
 TEST_F(Summaries, ThatAnEarlierReleaseMadeWithoutTheSecretAreMadeAgain) {
   rig.change_site([](site::Site& site) { site.release = site::Release::v0_4; });
   await_summaries();

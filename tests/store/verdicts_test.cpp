@@ -1,5 +1,6 @@
 // Two paths that judge a frame's time differently.
 
+#include "archive/reader/stored_timing.hpp"
 #include "store/rig.hpp"
 
 namespace meridian::testing {
@@ -7,7 +8,6 @@ namespace {
 
 using wire::TimeQuality;
 
-// The earlier of any two holds.
 constexpr std::array verdicts{wire::code_of_early_stamp,
                               wire::code_of({TimeQuality::good, 20}, true),
                               wire::code_of({TimeQuality::late, 1000}, true),
@@ -16,6 +16,14 @@ constexpr std::array verdicts{wire::code_of_early_stamp,
                               wire::delay_past_measure,
                               wire::delay_of_unconfirmed_time,
                               wire::code_of_presumed_time};
+
+// An early reading that a live one contradicts has no code.
+constexpr std::uint16_t disputed = 1;
+
+std::uint16_t verdict_of_both(std::size_t one, std::size_t other) {
+  const auto [first, second] = std::minmax(one, other);
+  return first == 0 && (second == 1 || second == 2) ? disputed : verdicts.at(first);
+}
 
 void save_with_verdict(Rig& rig, int path, Slot slot, std::uint16_t code) {
   SampleFrame frame = rig.station(1).frame(slot);
@@ -27,8 +35,11 @@ std::map<Slot, std::uint16_t> read_verdicts(Rig& rig) {
   std::map<Slot, std::uint16_t> codes;
   rig.reader().read_frames({0, rig.slot_now() + 1}, {}, [&](std::span<const archive::Block> blocks) {
     for (const archive::Block& block : blocks) {
-      for (std::size_t index = 0; index < block.size(); ++index)
-        codes[block.slot_at(index)] = block[index].delay_ms;
+      for (std::size_t index = 0; index < block.size(); ++index) {
+        const archive::TimeRemark remark = archive::StoredTiming(*rig.site).of(block, index);
+        const bool is_usable_with_its_remark = remark.text() == "time disputed" && remark.is_late();
+        codes[block.slot_at(index)] = is_usable_with_its_remark ? disputed : block[index].delay_ms;
+      }
     }
   });
   return codes;
@@ -43,7 +54,7 @@ TEST(Verdicts, TheSameOneHoldsInEitherOrderThroughALogASealAndTheLossOfTwoStores
       for (std::size_t second = 0; second < verdicts.size(); ++second) {
         rig.world.run_for(20ms);
         const Slot slot = rig.slot_now();
-        expected[slot] = verdicts[std::min(first, second)];
+        expected[slot] = verdict_of_both(first, second);
         save_with_verdict(rig, 0, slot, verdicts[first]);
         if (at_once) save_with_verdict(rig, 1, slot, verdicts[second]);
         if (!at_once) after_sealing[slot] = verdicts[second];
@@ -79,6 +90,12 @@ TEST(Verdicts, ABannedConcentratorsWordAgainstAFrameLapses) {
       if (!lies_first) save_with_verdict(rig, 1, slot, verdicts[lie]);
     }
   }
+  rig.world.run_for(20ms);
+  const Slot alone = rig.slot_now(), vouched_for = alone - 1000;
+  expected[alone] = wire::code_of_presumed_time;
+  save_with_verdict(rig, 1, alone, verdicts[4]);
+  save_with_verdict(rig, 0, vouched_for, expected[vouched_for] = verdicts[0]);
+  save_with_verdict(rig, 1, vouched_for, verdicts[1]);
   const auto site = std::make_shared<site::Site>(*rig.site);
   std::ranges::find(site->nodes, rig.concentrators[1]->self(), &site::NodeSpec::id)->banned = true;
   rig.site = site;
@@ -96,7 +113,7 @@ TEST(Verdicts, APathThatOnlyAsksForItsFramesStillBringsTheOneThatHolds) {
     const Slot slot = rig.slot_now();
     save_with_verdict(rig, 0, slot, verdicts[better + 1]);
     save_with_verdict(rig, 1, slot, verdicts[better]);
-    EXPECT_EQ(read_verdicts(rig)[slot], verdicts[better]);
+    EXPECT_EQ(read_verdicts(rig)[slot], verdict_of_both(better, better + 1));
   }
 }
 

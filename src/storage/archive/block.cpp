@@ -61,18 +61,33 @@ std::optional<wire::Standing> Block::best_standing(const Item& item) const {
 }
 
 void Block::keep_best_standings(std::span<const NodeId> distrusted) {
+  using enum wire::Standing;
+  const auto is_distrusted = [&](const Entry& entry) {
+    return std::ranges::count(distrusted, entry.via) > 0;
+  };
   const auto is_void = [&](const Entry& entry) {
-    return wire::disputes(entry.standing) && std::ranges::count(distrusted, entry.via) > 0;
+    return wire::disputes(entry.standing) && is_distrusted(entry);
   };
   std::size_t kept = 0;
   for (std::size_t index = 0; index < size(); ++index) {
+    const Entry& entry = entries_[index];
     if (kept == 0 || compare_contents((*this)[kept - 1], (*this)[index]) != 0) {
-      entries_[kept++] = entries_[index];
-    } else if (is_void(entries_[kept - 1])) {
-      entries_[kept - 1] = entries_[index];
+      entries_[kept++] = entry;
+    } else if (Entry& best = entries_[kept - 1]; is_void(best)) {
+      best = entry;
+    } else if (wire::standing_of(best.delay_ms) == early && entry.standing <= late && !is_distrusted(entry)) {
+      // A slow path sees a clock that is ahead as right, and a lying one a right clock as ahead. Nothing
+      // tells which this is, so the item gets the one's delay and the other's standing.
+      best.delay_ms = entry.delay_ms;
     }
   }
   entries_.resize(kept);
+  if (distrusted.empty()) return;
+  for (Entry& entry : entries_) {
+    if (!is_void(entry) || wire::timing_in(entry.delay_ms).is_moved) continue;
+    entry.delay_ms = wire::code_of_presumed_time;
+    entry.standing = presumed;
+  }
 }
 
 bool Block::insert(const Item& item) {

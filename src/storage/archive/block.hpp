@@ -126,8 +126,8 @@ class Block {
   bool insert(const Item& item);
   // The number of items that were new.
   std::size_t merge(const Block& other);
-  // For readers: leaves one item for each content. Another node's goes before one that the `distrusted` have
-  // delivered with a verdict against it.
+  // For readers: leaves one item for each content. A verdict against it lapses if one of the `distrusted`
+  // gave it. One that was read both early and live gets the first's standing, and the second's delay.
   void keep_best_standings(std::span<const NodeId> distrusted);
   void reserve(std::size_t items, std::size_t bytes);
   [[nodiscard]] Block copy_with_room() const;  // A plain copy has none to spare.

@@ -101,6 +101,8 @@ StoredTiming::StoredTiming(const site::Site& site)
 
 TimeRemark StoredTiming::of(const Block& block, std::size_t index) const {
   const Item item = block[index];
+  if (item.standing == wire::Standing::early && wire::standing_of(item.delay_ms) != item.standing)
+    return {{wire::TimeQuality::presumed, wire::timing_in(item.delay_ms).delay_ms}, false, true};
   if (const auto verdict = wire::verdict_in(item.delay_ms, item.slot >= upgraded_from_)) return {*verdict};
   using enum wire::TimeQuality;
   const wire::TimeQuality guess = is_whole_seconds_late(block, index, rate_)     ? wrong
@@ -110,6 +112,7 @@ TimeRemark StoredTiming::of(const Block& block, std::size_t index) const {
 }
 
 std::string_view TimeRemark::text() const {
+  if (is_contradicted) return "time disputed";
   if (quality == wire::TimeQuality::late && is_guessed) return "steadily late";
   constexpr std::array<std::string_view, 5> texts{"", "late", "time unconfirmed", "stamp far from now",
                                                   "time presumed"};

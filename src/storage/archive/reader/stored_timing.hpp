@@ -6,7 +6,8 @@
 namespace meridian::archive {
 
 struct TimeRemark : wire::FrameTiming {
-  bool is_guessed = false;  // From a run of delays, as the frame was stored with no verdict.
+  bool is_guessed = false;       // From a run of delays, as the frame was stored with no verdict.
+  bool is_contradicted = false;  // One path read it before its stamp, and the other after.
 
   // Formats with no room for words have one mark for all that is usable, but may be of another time.
   [[nodiscard]] bool is_late() const {

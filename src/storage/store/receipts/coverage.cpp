@@ -15,6 +15,7 @@ constexpr Duration between_marks_of_backfill = 400ms;
 constexpr Duration between_loadings = 1s;
 constexpr Duration receipt_due_after = 5s;  // From a window's end.
 constexpr Duration frames_ahead_max = 1s;   // Of their time, from a station whose clock is right.
+constexpr Duration clock_step_least = frames_ahead_max / 2;
 // Machines that lose power together don't all stop, or start, at one instant.
 constexpr Duration unheard_max = 10s;
 constexpr Duration estimators_gather_within = 5s;
@@ -114,6 +115,7 @@ void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> stan
     if (std::exchange(own.shards[shard].is_sure, false) || !is_member) own.shards[shard].was_sure = false;
     has_caught_up &= !is_member;
   }
+  redate_breaks();
   const auto is_judged = [this](std::size_t shard) { return statements_.doubts_of(shard).has_value(); };
   const std::vector<std::size_t> unsure = unsure_shards();
   has_saved_as_sure_ &= unsure.empty();
@@ -171,8 +173,10 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
     statement.risked_at = next_mark().beat;
   }
   if (const std::optional<Break> found = statements_.present_break(shard)) {
-    statement.breaks.unbroken_from = std::max(statement.breaks.unbroken_from, found->until);
-    add_spans(found->unvouched.spans(), statement.breaks.unvouched[shard]);
+    record(shard, *found);
+    const Slot run_so_far = site_->settings.rate.slots_in(host_.steady_time() - started_at_);
+    const Slot began = statement.breaks.began;
+    undated_breaks_[shard] = {*found, began, std::clamp<Slot>(found->until - began, 0, run_so_far)};
   }
   own.is_sure = own.was_sure = true;
   if (unsure_shards().empty()) {
@@ -181,6 +185,25 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
     statement.was_mistaken = statement.is_restored = statement.is_known_old = false;
   }
   next_saving_ = {};
+}
+
+void Coverage::record(std::size_t shard, const Break& found) {
+  Breaks& breaks = statements_.own().breaks;
+  breaks.unbroken_from = std::max(breaks.unbroken_from, found.until);
+  add_spans(found.unvouched().spans(), breaks.unvouched[shard]);
+}
+
+// Machines often boot with their clocks behind. A step forward then shows that the break ended later.
+void Coverage::redate_breaks() {
+  const Slot began = statements_.own().breaks.began;
+  for (auto& [shard, undated] : undated_breaks_) {
+    if (began - undated.run_began < site_->settings.rate.slots_in(clock_step_least)) continue;
+    undated.run_began = began;
+    undated.found.until = began + undated.ended_after;
+    record(shard, undated.found);
+    next_saving_ = {};
+  }
+  if (host_.time_is_proven()) undated_breaks_.clear();
 }
 
 // A backup never vouches for its last window. So if that isn't doubted, three disks have outlasted the
@@ -444,7 +467,7 @@ void Coverage::add_doubts_of_breaks(archive::SlotRange range,
     if (const std::optional<Break> found = statements_.present_break(shard)) {
       // One that it has yet to hear may show that there was none.
       shards[shard].is_judged = statements_.has_heard_all_of(shard);
-      if (shards[shard].is_judged) slots.add(found->unvouched);
+      if (shards[shard].is_judged) slots.add(found->unvouched());
     }
     WindowSet doubted(shards[shard].doubted);
     for (const auto [from, until] : asked.shared_with(slots).spans())

@@ -72,7 +72,7 @@ std::optional<Break> Statements::present_break(std::size_t shard) const {
   Break found{starts[std::min(witnesses.size() - (archive::copies - 1), starts.size()) - 1]};
   if (!unvouched.enough()) return found;
   for (const auto [from, until] : owed_by_all_heard(shard).without(expired_).spans())
-    found.unvouched.add({archive::first_slot_of(from), std::min(archive::first_slot_of(until), found.until)});
+    found.at_stake.add({archive::first_slot_of(from), archive::first_slot_of(until)});
   return found;
 }
 

@@ -46,7 +46,11 @@ struct Breaks {
 
 struct Break {
   Slot until = 0;
-  WindowSet unvouched;  // Slots.
+  WindowSet at_stake;  // Slots, which go on past its end.
+
+  [[nodiscard]] WindowSet unvouched() const {
+    return at_stake.shared_with(WindowSet(archive::WindowSpan{0, until}));
+  }
 };
 
 // Between stores: first on every link, and then with each mark or other news.

@@ -7,7 +7,7 @@
 namespace meridian::store {
 namespace {
 
-constexpr std::uint64_t print_of_using_every_frame = 1;
+constexpr std::uint64_t print_of_no_ban_mattering = 1;
 constexpr std::size_t windows_known_max = 6 * archive::page_windows;
 constexpr Window reads_like_a_comparison = 16;
 
@@ -39,10 +39,10 @@ std::vector<std::uint64_t> SummarySite::prints_for(Family family, Window window,
   return prints;
 }
 
-std::vector<std::uint64_t> SummarySite::prints_of_bans(Family family, bool uses_every_frame) const {
+std::vector<std::uint64_t> SummarySite::prints_of_bans(Family family, bool no_ban_matters) const {
   if (family.is_of_estimates()) return {};
   std::vector<std::uint64_t> prints = basis.prints_of_banned();
-  if (uses_every_frame) prints.push_back(print_of_using_every_frame);
+  if (no_ban_matters) prints.push_back(print_of_no_ban_mattering);
   return prints;
 }
 
@@ -50,7 +50,7 @@ bool SummarySite::judges_alike(Family family, const SummaryLabel& label) const {
   if (family.is_of_estimates()) return true;
   const auto names = [&](std::uint64_t print) { return label.was_made_from({&print, 1}); };
   return label.was_made_from(prints_for(family, label.window, label.has_refusals)) &&
-         (names(print_of_using_every_frame) || label.was_made_from(basis.prints_of_banned())) &&
+         (names(print_of_no_ban_mattering) || label.was_made_from(basis.prints_of_banned())) &&
          std::ranges::none_of(basis.prints_of_trusted(), names);
 }
 

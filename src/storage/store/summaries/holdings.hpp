@@ -21,8 +21,8 @@ struct SummarySite {
 
   // What a summary of that window must have been made from, besides blocks.
   [[nodiscard]] std::vector<std::uint64_t> prints_for(Family family, Window window, bool has_refusals) const;
-  // A summary names the bans that it was made under, and whether it left out no frame, so that none matters.
-  [[nodiscard]] std::vector<std::uint64_t> prints_of_bans(Family family, bool uses_every_frame) const;
+  // A summary names the bans that it was made under, and whether it left out or marked no frame.
+  [[nodiscard]] std::vector<std::uint64_t> prints_of_bans(Family family, bool no_ban_matters) const;
   [[nodiscard]] bool judges_alike(Family family, const SummaryLabel& label) const;  // By both.
   // Whether a key or model of its time has changed since it was made. If its frames are deleted, that is a
   // doubt.

@@ -147,8 +147,11 @@ bool SummaryMaker::make(WindowSpan span, Purpose purpose) {
     // What has since been lost or deleted stays in the summary.
     for (auto& [subject, summary] : before[window]) {
       const auto [found, is_unread] = sheet.try_emplace(subject);
-      if (is_unread || ((is_expired || !completeness.complete()) && summary.items() > found->second.items()))
-        found->second = std::move(summary);
+      if (!is_unread && !is_expired && completeness.complete()) continue;
+      const std::uint64_t unverified =
+          summary.arrivals.unverified;  // The figures that stay may rest on these.
+      if (is_unread || summary.items() > found->second.items()) found->second = std::move(summary);
+      found->second.arrivals.unverified = std::max(found->second.arrivals.unverified, unverified);
     }
     made.push_back(label(window, sheet, held, !completeness.complete() || is_misjudged));
   }
@@ -214,16 +217,18 @@ LabelledTable SummaryMaker::label(Window window, const archive::Sheet& sheet, co
     return {SummaryLabel::blank(window)};
   Table table = sheet.empty() ? Table{} : encode_table({&sheet, 1});
   SummaryLabel label{.window = window, .is_doubted = is_doubted, .table = table.place};
-  bool uses_every_frame = true;
+  bool no_ban_matters = true;
   for (const auto& [subject, summary] : sheet) {
-    uses_every_frame &= summary.arrivals.unusable == 0 && summary.arrivals.conflicts == 0;
+    no_ban_matters &=
+        summary.arrivals.unusable == 0 && summary.arrivals.conflicts == 0 &&
+        std::ranges::all_of(summary.signals, [](const auto& signal) { return signal.sums.marked[0] == 0; });
     label.edition.items += summary.items();
     label.has_refusals |= summary.arrivals.bad_signatures > 0;
   }
   std::set<std::uint64_t> sources;
   for (const auto& prints :
        {held.blocks, held.sightings, site_.prints_for(family_, window, label.has_refusals),
-        site_.prints_of_bans(family_, uses_every_frame)})
+        site_.prints_of_bans(family_, no_ban_matters)})
     sources.insert(prints.begin(), prints.end());
   if (site_.wiped.contains(window)) sources.insert(site_.print_of_wipe());
   label.sources.assign(sources.begin(), sources.end());
