@@ -90,21 +90,22 @@ bool SummaryMaker::awaits_vouchers(const SummaryLabel* label, const Held& held) 
          std::cmp_less(std::ranges::count_if(held.blocks_by_store, is_more), archive::copies);
 }
 
-bool SummaryMaker::make_some(WindowSpan span, Window count_max) {
+bool SummaryMaker::make_some(WindowSpan span, Window count_max, Purpose purpose) {
   index_ = files_.index({family_, archive::page_start(span.from)});
   WindowSet news;
   for (const auto& [window, held] : ask_holdings(span, false)) {
     const SummaryLabel* before = index_->find(window);
     const bool awaits_sightings = !held.sightings.empty() && window + site_.sightings_after >= sealed_until_;
     if (awaits_sightings || awaits_vouchers(before, held)) continue;
+    if (purpose == Purpose::making_room && held.blocks.empty()) continue;
     if (!is_judged_alike(before, held) || !before->was_made_from(held.blocks)) news.add({window, window + 1});
   }
   return std::ranges::any_of(news.spans(), [&](WindowSpan some) {
-    return make({some.from, std::min(some.until, some.from + count_max)});
+    return make({some.from, std::min(some.until, some.from + count_max)}, purpose);
   });
 }
 
-bool SummaryMaker::make(WindowSpan span) {
+bool SummaryMaker::make(WindowSpan span, Purpose purpose) {
   const std::map<Window, Held> holdings = ask_holdings(span, !family_.is_of_estimates());
   std::map<Window, archive::Sheet> before;
   const FamilyPage key{family_, archive::page_start(span.from)};
@@ -114,12 +115,14 @@ bool SummaryMaker::make(WindowSpan span) {
   }
   auto [sheets, completeness] = read(span, holdings, before);
   if (errands_.failures() != failures_at_start_) return false;
-  const bool are_lasting = std::ranges::all_of(completeness.doubts, is_lasting);
+  const bool are_lasting = std::ranges::all_of(completeness.doubts, [&](const std::string& doubt) {
+    return is_lasting(doubt) || (purpose == Purpose::making_room && doubt.starts_with(Completeness::overdue));
+  });
   if (!completeness.complete() &&
       span.until - span.from > 1) {  // A doubt mustn't mark the others, or hold up earlier ones.
     const Window middle = std::midpoint(span.from, span.until);
-    const bool has_made_any = make({span.from, middle});
-    return (are_lasting && make({middle, span.until})) || has_made_any;
+    const bool has_made_any = make({span.from, middle}, purpose);
+    return (are_lasting && make({middle, span.until}, purpose)) || has_made_any;
   }
   if (!are_lasting) return false;
 
@@ -144,8 +147,11 @@ bool SummaryMaker::make(WindowSpan span) {
     // What has since been lost or deleted stays in the summary.
     for (auto& [subject, summary] : before[window]) {
       const auto [found, is_unread] = sheet.try_emplace(subject);
-      if (is_unread || ((is_expired || !completeness.complete()) && summary.items() > found->second.items()))
-        found->second = std::move(summary);
+      if (!is_unread && !is_expired && completeness.complete()) continue;
+      const std::uint64_t unverified =
+          summary.arrivals.unverified;  // The figures that stay may rest on these.
+      if (is_unread || summary.items() > found->second.items()) found->second = std::move(summary);
+      found->second.arrivals.unverified = std::max(found->second.arrivals.unverified, unverified);
     }
     made.push_back(label(window, sheet, held, !completeness.complete() || is_misjudged));
   }
@@ -211,16 +217,18 @@ LabelledTable SummaryMaker::label(Window window, const archive::Sheet& sheet, co
     return {SummaryLabel::blank(window)};
   Table table = sheet.empty() ? Table{} : encode_table({&sheet, 1});
   SummaryLabel label{.window = window, .is_doubted = is_doubted, .table = table.place};
-  bool uses_every_frame = true;
+  bool no_ban_matters = true;
   for (const auto& [subject, summary] : sheet) {
-    uses_every_frame &= summary.arrivals.unusable == 0 && summary.arrivals.conflicts == 0;
+    no_ban_matters &=
+        summary.arrivals.unusable == 0 && summary.arrivals.conflicts == 0 &&
+        std::ranges::all_of(summary.signals, [](const auto& signal) { return signal.sums.marked[0] == 0; });
     label.edition.items += summary.items();
     label.has_refusals |= summary.arrivals.bad_signatures > 0;
   }
   std::set<std::uint64_t> sources;
   for (const auto& prints :
        {held.blocks, held.sightings, site_.prints_for(family_, window, label.has_refusals),
-        site_.prints_of_bans(family_, uses_every_frame)})
+        site_.prints_of_bans(family_, no_ban_matters)})
     sources.insert(prints.begin(), prints.end());
   if (site_.wiped.contains(window)) sources.insert(site_.print_of_wipe());
   label.sources.assign(sources.begin(), sources.end());
