@@ -15,4 +15,4 @@
 
 **Cost.** A line that trips at its far end only, between live buses, stays in doubt until its ends differ. A spur that really trips while one of its loads is switched off is `contested` and not `dead`, unless a voltage or the lack of charging shows it.
 
-**Still open.** With no report and no bit, a radial load that falls to nothing at once is still taken as cut off.
+With no report and no bit, a radial load that fell to nothing at once was still taken as cut off, until [a later fix](../names-need-evidence.md#a-spur-whose-flow-stops).

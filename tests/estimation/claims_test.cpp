@@ -50,8 +50,8 @@ std::optional<Reason> first_branch_in(const State& state) {
   return finding == state.findings.end() ? std::nullopt : std::optional(finding->reason);
 }
 
-TEST(Claims, ALineIsOpenOnlyIfItsFlowWasSeenToFall) {
-  EXPECT_EQ(first_branch_in(RowOfLines(2, 0.3).after({0.3, 0})), Reason::branch_open);
+TEST(Claims, ALineIsDoubtedOnlyIfItsFlowWasSeenToFall) {
+  EXPECT_EQ(first_branch_in(RowOfLines(2, 0.3).after({0.3, 0})), Reason::branch_in_doubt);
   const State never_flowed = RowOfLines(2, 0.3).after({0, 0});
   EXPECT_EQ(first_branch_in(never_flowed), Reason::model_mismatch);
   EXPECT_EQ(never_flowed.buses[1].status, BusStatus::contested);
@@ -76,7 +76,7 @@ TEST(Claims, ASmallLoadThatIsOffTodayRaisesNoFindingAndIsContested) {
   EXPECT_EQ(state.findings, std::vector<Finding>{});
   EXPECT_EQ(state.buses[1].status, BusStatus::contested);
   EXPECT_GT(state.buses[1].loose_bound_pu, 1);
-  EXPECT_TRUE(RowOfLines(2, 0.07).after({0.07, 0}).buses[1].dead);
+  EXPECT_EQ(RowOfLines(2, 0.07).after({0.07, 0}).buses[1].status, BusStatus::unobservable);
 }
 
 TEST(Claims, ZeroInjectionsShowABusConnectedOnlyByACurrentThatIsMoreThanNoise) {

@@ -45,7 +45,7 @@ class Feeder : public ::testing::Test {
 TEST_F(Feeder, ATripThatTheMetersFilterSpreadsOverSixFramesIsFound) {
   draw(0.3, 30);
   for (const double current_pu : {0.29, 0.24, 0.14, 0.05, 0.008}) draw(current_pu);
-  EXPECT_TRUE(draw(0, 30).dead);
+  EXPECT_EQ(draw(0, 30).status, BusStatus::unobservable);
 }
 
 TEST_F(Feeder, AFaultThatTheFilterSpreadsIsFoundInASpur) {
@@ -78,7 +78,7 @@ TEST_F(Feeder, AFaultIsFoundAgainWhenItsLineIsClosedOntoIt) {
   draw(0.3, 30);
   for (const int open_frames : {117, 300}) {
     EXPECT_EQ(draw(4, 5).status, BusStatus::unobservable);
-    EXPECT_TRUE(draw(0, open_frames).dead);
+    EXPECT_EQ(draw(0, open_frames).status, BusStatus::unobservable);
   }
   EXPECT_EQ(draw(4, 5).status, BusStatus::unobservable);
 }

@@ -316,10 +316,18 @@ class Spur : public ::testing::Test {
   Sketch sketch_;
 };
 
-TEST_F(Spur, ALoadThatVanishesAtOnceIsCutOff) {
+TEST_F(Spur, ALoadThatVanishesAtOnceIsCutOffIfTheChargingGoesToo) {
+  sketch_.draft.network.branches[0].charging_pu = 0.1;
   const State state = after_losing_the_flow(1);
   EXPECT_EQ(state.findings.front(), (Finding{Subject::branch, 0, Verdict::flagged, Reason::branch_open}));
   EXPECT_TRUE(state.buses[1].dead);
+}
+
+TEST_F(Spur, ALoadMayHaveBeenSwitchedOffInPlaceOfItsLine) {
+  const State state = after_losing_the_flow(1);
+  EXPECT_EQ(state.findings.front(), (Finding{Subject::branch, 0, Verdict::flagged, Reason::branch_in_doubt}));
+  EXPECT_EQ(state.buses[1].status, BusStatus::unobservable);
+  EXPECT_FALSE(state.buses[1].dead);
 }
 
 TEST_F(Spur, AFlowThatFadesIsNoTrip) { EXPECT_TRUE(after_losing_the_flow(20).findings.empty()); }

@@ -330,7 +330,7 @@ TEST(Topology, NoBusIsWrongAfterEventsThatOnlyZeroInjectionsSeeOnPublishedGrids)
 
 TEST(Topology, ASpurWithASmallLoadIsDeadThoughAFaultLoweredItsLastReading) {
   Sketch sketch({1, at_degrees(-0.2)});
-  sketch.line(0, 1);
+  sketch.draft.network.branches[sketch.line(0, 1)].charging_pu = 0.04;
   sketch.station();
   sketch.voltage(0);
   sketch.current(0, 0);
@@ -527,7 +527,7 @@ TEST_F(SilentBreaker, OutlastsAModelChangeUnlessThatSwitchesItsBranch) {
 
 TEST(Topology, ATripThatOnlyAMeterSawIsKnownToAFreshSolverAndOutlastsTheMeter) {
   Sketch sketch({1, at_degrees(-2)});
-  sketch.line(0, 1);
+  sketch.draft.network.branches[sketch.line(0, 1)].charging_pu = 0.1;
   sketch.station();
   sketch.voltage(0);
   sketch.current(0, 0);

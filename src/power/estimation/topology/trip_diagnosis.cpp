@@ -138,7 +138,8 @@ bool TripDiagnosis::ends_are_live(BranchIndex branch) const {
   return pocket_at(from, to, Lost::avoided).live && pocket_at(to, from, Lost::avoided).live;
 }
 
-// Nothing shows a voltage on one side. A load that falls to nothing at once is taken as cut off.
+// Nothing shows a voltage on one side. A load or plant that is switched off there reads just as the branch
+// does when its far end opens.
 BranchState TripDiagnosis::beside_unlit(BranchIndex branch, const Pocket& unlit, const Pocket& other) const {
   const auto passes_on = [&](const Pocket& side, const Pocket& opposite) {
     return !side.has_load && !side.shows_dead &&
@@ -153,7 +154,7 @@ BranchState TripDiagnosis::beside_unlit(BranchIndex branch, const Pocket& unlit,
   if (lacks_charging(layout_, selection_, values_pu_, branch)) return BranchState::open;
   // No current then shows the buses beyond to be connected, so they are contested.
   if (unlit.has_shed && !unlit.shows_dead) return BranchState::closed;
-  if (unlit.has_source && !unlit.shows_dead) return BranchState::in_doubt;
+  if (!unlit.shows_dead) return BranchState::in_doubt;
   return layout_.rows->zero_injection_row(unlit.entrance) < 0 ? BranchState::open : BranchState::in_doubt;
 }
 
