@@ -4,10 +4,10 @@
 
 namespace meridian::web {
 
-void Incidents::adopt(ByteView bytes) {
+void Incidents::adopt(ByteView bytes, Instant missed_until) {
   Incidents theirs;
   theirs.restore(bytes);
-  adopt_all(theirs.incidents_);
+  adopt_all(theirs.incidents_, missed_until);
 }
 
 void Incidents::adopt_parts(std::span<const ByteView> parts) {
@@ -20,12 +20,12 @@ void Incidents::adopt_parts(std::span<const ByteView> parts) {
     if (!is_first) whole->second->troubles.merge(part.troubles);
     return !is_first;
   });
-  adopt_all(theirs.incidents_);
+  adopt_all(theirs.incidents_, {});
 }
 
-void Incidents::adopt_all(const std::list<Incident>& theirs) {
+void Incidents::adopt_all(const std::list<Incident>& theirs, Instant missed_until) {
   const Bytes before = stored();
-  for (const Incident& incident : theirs) adopt(incident);
+  for (const Incident& incident : theirs) adopt(incident, missed_until);
   incidents_.sort([](const Incident& one, const Incident& other) { return one.start > other.start; });
   if (stored() != before) ++revision_;
 }
@@ -44,7 +44,7 @@ Incidents::Incident* Incidents::home_of(const Trouble& trouble, const Member& th
   return nullptr;
 }
 
-void Incidents::adopt(const Incident& theirs) {
+void Incidents::adopt(const Incident& theirs, Instant missed_until) {
   // What is stored doesn't say which are going on, and their last sight can be as old as its last save.
   const bool has_ended = theirs.last_seen + quiet_span + save_interval_max < last_sample_;
   Incident* home = nullptr;
@@ -63,7 +63,8 @@ void Incidents::adopt(const Incident& theirs) {
         if (track != tracks_.end() && track->second.incident == known) track->second.began = *member.began;
       }
     } else if (has_ended || samples_ == 0 ||
-               *member.began + debounce < watched_since_) {  // Or else it may yet see it itself.
+               *member.began + debounce <
+                   std::max(watched_since_, missed_until)) {  // Or else it may yet see it itself.
       missed.emplace(trouble, member);
     }
   }

@@ -11,18 +11,17 @@
 #include "site/history/history.hpp"
 #include "web/event_board.hpp"
 #include "web/incident_log.hpp"
+#include "web/incident_sampler.hpp"
 #include "web/live_streams.hpp"
 #include "web/onsets.hpp"
 #include "web/pages.hpp"
 #include "web/queries.hpp"
-#include "web/slow_stations.hpp"
 #include "web/timeliness.hpp"
 #include "web/topology_queries.hpp"
 
 namespace meridian::web {
 namespace {
 
-constexpr Duration incident_sample_interval = 50ms;
 constexpr Duration sweep_interval = 2s;
 constexpr Duration resumed_within = 60s;  // What the gateways no longer hold comes as skips.
 constexpr std::size_t feeds_max = 64;
@@ -180,7 +179,10 @@ class Frontend final : public node::Frontend {
                          .on_skip =
                              [this](const client::Skipped& skipped) {
                                timeliness_.add(skipped);
-                               if (incident_log_) incident_log_->note_missed();
+                               if (!incident_log_) return;
+                               incident_log_->note_missed();
+                               if (skipped.reason == client::overloaded)
+                                 incident_log_->note_seen(skipped.time);
                              },
                          .on_local_restart = [this] { restart_.start_in(0ms); }});
   }
@@ -397,14 +399,10 @@ class Frontend final : public node::Frontend {
     timeliness_.add(estimate, monitor_->now());
     if (monitored_ != own_cells()) remonitor_.start_in(0ms);
     if (!incident_log_) return;  // Incidents cross groups.
-    slow_stations_.note(estimate);
+    incident_log_->note_seen(estimate.time);
     if (std::ranges::count(estimate.cells, 0U, &client::CellOutcome::version) > 0)
       incident_log_->note_missed();
-    if (abs(estimate.time - last_sampled_) < incident_sample_interval) return;
-    last_sampled_ = estimate.time;
-    if (const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot))
-      incidents_.observe(estimate, model, slow_stations_.carried());
-    if (incident_log_->has_read()) onsets_.poll(site_);
+    if (sampler_.add(estimate, *site_, incidents_) && incident_log_->has_read()) onsets_.poll(site_);
   }
 
   net::Loop& loop_;
@@ -418,11 +416,10 @@ class Frontend final : public node::Frontend {
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // What the watch has posted can outlast it.
   std::optional<alarms::Watch> watch_;
   std::optional<EventBoard> board_;
-  SlowStations slow_stations_;
+  IncidentSampler sampler_;
   Incidents incidents_;
   std::optional<IncidentLog> incident_log_;
   OnsetFinder onsets_;
-  Instant last_sampled_;
   net::SharedText incidents_text_;
   Duration incidents_described_{};
   Timeliness timeliness_;

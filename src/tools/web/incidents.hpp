@@ -57,8 +57,9 @@ class Incidents {
   // For a later life of this gateway. It lists them as ended, until `date` finds that one is going on.
   [[nodiscard]] Bytes stored() const;
   void restore(ByteView bytes);  // Throws Malformed.
-  // The same for what another gateway has stored, of which it takes what this one has missed.
-  void adopt(ByteView bytes);
+  // The same for what another gateway has stored, of which it takes what this one has missed. It has missed
+  // all that it lacks of what began before `missed_until`.
+  void adopt(ByteView bytes, Instant missed_until = {});
   // The same two for the logbook, which has each incident by itself, and a large one in several parts.
   struct Part {
     std::string name;
@@ -135,8 +136,8 @@ class Incidents {
   [[nodiscard]] bool explains(const Incident& incident, const Trouble& trouble) const;
   Incident& incident_for(const Trouble& trouble, Instant start, Instant now);
   Incident* home_of(const Trouble& trouble, const Member& theirs);  // Null if this gateway missed it.
-  void adopt(const Incident& theirs);
-  void adopt_all(const std::list<Incident>& theirs);
+  void adopt(const Incident& theirs, Instant missed_until);
+  void adopt_all(const std::list<Incident>& theirs, Instant missed_until);
   void settle(Instant now);
   static void note_seen(const Trouble& trouble, const Track& track);
   void look_for_attacks();

@@ -8,7 +8,7 @@ from asking import running
 from circuit import chain
 from harness import wait_for
 from http_client import Api, operator_token
-from lab import promise, soon
+from lab import lacks_a_station, let_pass, promise, soon, time_of
 
 
 def await_calm(site):
@@ -78,3 +78,22 @@ def test_incidents_and_their_acknowledgements_outlast_two_stores_disks_as_well(l
     site.start(*lost)
     expected = [([4], True, None), ([1], False, "seen")]
     promise(soon(lambda: listed() == expected, 30), listed())
+
+
+def test_a_station_that_was_silent_while_no_gateway_ran_has_an_incident(lab):
+    site = running(lab, apart=[1])
+    time.sleep(2)  # So that no incident of the start counts.
+    site.kill(*site.role("gateway"))
+    site.meters[1].silent = True
+    span = let_pass(6)
+    site.meters[1].silent = False
+    wait_for(lambda: any(map(lacks_a_station, site.history(*span))), "estimates that lack it")
+    time.sleep(4)
+    site.start(*site.role("gateway"))
+    site.feed.next()
+
+    def is_listed():
+        return [one for one in Api(site).get("incidents") if one["stations"] == [1]
+                and time_of({"time": one["start"]}) > span[0] - 2]
+
+    promise(soon(is_listed, 4), "none is listed")
