@@ -49,6 +49,7 @@ class WatchRig {
 
     void on_start(Instant now) override {
       fed_until_ = now;
+      watcher.resume(rig_.kept[host_.self()]);
       on_wake(now);
     }
     void on_link_up(Instant /*now*/, node::Peer peer) override {
@@ -95,6 +96,7 @@ class WatchRig {
     [[nodiscard]] Duration steady_time() const override { return host_.steady_time(); }
     std::uint64_t random() override { return host_.random(); }
     void fetch(logbook::Span span) override { fetching_.emplace(host_.now() + 50ms, span); }
+    void keep(std::vector<logbook::Entry> entries) override { rig_.kept[host_.self()] = std::move(entries); }
     void on_event(const Event& event) override { rig_.first_known.try_emplace(event.id, host_.now()); }
 
     [[nodiscard]] std::vector<NodeId> keepers() const override { return rig_.rig.site->shards[0].stores; }
@@ -196,8 +198,9 @@ class WatchRig {
   Instant start;
   std::vector<Sighting> sightings;
   std::vector<SimulatedHost*> gateways;
-  std::set<std::string> published;             // The bodies of the events that any gateway has sent.
-  std::map<std::string, Instant> first_known;  // By id: when some gateway could first tell its users.
+  std::map<NodeId, std::vector<logbook::Entry>> kept;  // On the gateways' disks.
+  std::set<std::string> published;                     // The bodies of the events that any gateway has sent.
+  std::map<std::string, Instant> first_known;          // By id: when some gateway could first tell its users.
 };
 
 }  // namespace meridian::alarms

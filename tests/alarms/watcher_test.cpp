@@ -154,6 +154,107 @@ TEST(Watchers, AProvisionalAlarmStandsIfNoRunCanGoBackToIt) {
             1U);
 }
 
+// While the stores are away for longer than a run goes back, gateways restart at drawn times.
+class WatchersWithoutStores : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(WatchersWithoutStores, LoseNoAlarmThatWasToldAndJoinNoTwo) {
+  const std::array<std::pair<double, double>, 4> sags{{{3, 22}, {30, 40}, {48, 75}, {100, 110}}};
+  WatchRig watch(
+      GetParam(), 240s,
+      [&](Ring::Moment& moment) {
+        for (const auto& [from_s, until_s] : sags) sag_between(from_s, until_s)(moment);
+      },
+      low_limits);
+  auto& random = watch.rig.world.random();
+  watch.run_to(8);
+  for (SimulatedHost* store : watch.rig.stores) store->kill();
+  for (const Duration at : {random.between(9s, 12s), random.between(50s, 60s), random.between(115s, 200s)}) {
+    watch.run_to(to_seconds(at));
+    for (SimulatedHost* gateway : watch.gateways) {
+      if (at < 100s && random.chance(0.3)) continue;
+      gateway->kill();
+      gateway->start();
+    }
+  }
+  watch.run_to(210);
+  for (SimulatedHost* store : watch.rig.stores) store->start();
+  watch.run_to(242);
+
+  std::vector<Event> events;
+  for (const auto& [id, event] : watch.saved_events()) {
+    if (event.kind == Kind::limit) events.push_back(event);
+  }
+  const auto at = [&](double seconds) { return watch.start + from_seconds(seconds); };
+  std::size_t matched = 0;
+  for (const auto& sag : sags) {
+    const auto count = std::ranges::count_if(events, [&](const Event& event) {
+      const auto holds = [&](std::optional<Instant> earliest, Instant latest, double true_s) {
+        return earliest.value_or(latest) - 1500ms < at(true_s) && at(true_s) < latest + 1500ms;
+      };
+      return holds(event.caveats.began_earliest, event.began, sag.first) && event.began < at(sag.second) &&
+             holds(event.caveats.ended_earliest, event.ended.value(), sag.second);
+    });
+    EXPECT_GE(count, 1) << "the sag from " << sag.first << " s";
+    matched += count;
+  }
+  EXPECT_EQ(matched, events.size());
+  for (const auto& [gateway, entries] : watch.kept) EXPECT_TRUE(entries.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WatchersWithoutStores,
+                         ::testing::Range<std::uint64_t>(0, testing::seed_count(4)));
+
+TEST(Watchers, ABreachThatAStandInFoundGoingOnIsNotToldTwice) {
+  const auto script = [](Ring::Moment& moment) {
+    sag_between(8, 50)(moment);
+    moment.is_skipped = moment.time_s > 12.5 && moment.time_s < 13;
+  };
+  WatchRig watch(1, 60s, script, low_limits);
+  watch.run_to(5);
+  for (SimulatedHost* store : watch.rig.stores) store->kill();
+  watch.run_to(12);
+  for (SimulatedHost* gateway : watch.gateways) gateway->kill();
+  watch.kept.clear();
+  watch.gateways[0]->start();
+  watch.run_to(30);
+  ASSERT_EQ(watch.first_known.size(), 2U);
+  for (SimulatedHost* store : watch.rig.stores) store->start();
+  watch.run_to(62);
+  watch.expect_one_unbroken_run();
+}
+
+TEST(Watchers, AnOpenAlarmOutlastsAllTheStoresDisks) {
+  WatchRig watch(1, 50s, sag_between(5, 60), low_limits);
+  watch.run_to(10);
+  for (SimulatedHost* store : watch.rig.stores) testing::Rig::destroy(store);
+  for (SimulatedHost* store : watch.rig.stores) store->start();
+  watch.run_to(50);
+  EXPECT_EQ(
+      std::ranges::count_if(watch.saved_events(),
+                            [](const auto& one) { return one.second.limit == "Any" && !one.second.ended; }),
+      1);
+}
+
+TEST(Watchers, DarkBusesAreDeclared) {
+  WatchRig watch(1, 100s, [](Ring::Moment& moment) {
+    if (moment.time_s > 5 && moment.time_s < 5.6) moment.statuses[2] = estimation::BusStatus::unobservable;
+    if (moment.time_s > 80) moment.statuses[4] = estimation::BusStatus::unobservable;
+  });
+  watch.run_to(90);
+  watch.gateways[0]->kill();
+  watch.run_to(100);
+  const auto found = [&](Duration from, Duration until) {
+    return find_events(WatchRig::node_of(watch.gateways[1]).watcher.logbook(),
+                       {{watch.start + from, watch.start + until}}, watch.start + 100s);
+  };
+  EXPECT_EQ(found(5s, 6s).blind_spots.at(0).second, analytics::dark_spot({30}));
+  EXPECT_TRUE(found(10s, 75s).blind_spots.empty());
+  const auto [span, spot] = found(3s, 95s).blind_spots.at(0);
+  EXPECT_EQ(spot.buses, (std::vector{30, 50}));
+  EXPECT_EQ(span.until, Instant::max());
+  EXPECT_TRUE(found(3s, 95s).unwatched.empty());
+}
+
 TEST(Watchers, AProvisionalAlarmWithAnotherIdIsWithdrawn) {
   WatchRig watch(1, 50s, sag_between(15, 40), low_limits);
   watch.run_to(5);

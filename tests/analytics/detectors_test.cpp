@@ -270,5 +270,16 @@ TEST(LostStep, RaisesNoFaultOrLossButACleanStepIsStillTold) {
   EXPECT_EQ(count_of(Kind::load_loss, 1, 0), 1);
 }
 
+// As bus 20 loses load, the plant at bus 50 starts to feed bus 60 more, which has no name.
+TEST(Disturbances, OneIsToldBesideANamedEventThatCannotHaveMadeIt) {
+  const auto script = [](Ring::Moment& moment) {
+    if (moment.time_s >= 3) moment.injections_pu = {1, -1, 4, -4, 6.5, -6.5};
+  };
+  std::vector<Event> events = events_in(8, script);
+  EXPECT_EQ(std::erase_if(events, [](const Event& one) { return one.kind == Kind::load_loss; }), 1U);
+  EXPECT_EQ(only(events).kind, Kind::disturbance);
+  EXPECT_EQ(only(events).branch, "50-60/1");
+}
+
 }  // namespace
 }  // namespace meridian::analytics

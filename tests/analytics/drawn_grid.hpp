@@ -12,7 +12,7 @@ namespace meridian::analytics {
 
 class DrawnGrid {
  public:
-  static constexpr int size = 10;
+  static constexpr int size = 10, spur = size - 2;
   static constexpr double happens_s = 3.01, undone_s = 9.01;
 
   // What is in service. Buses are numbered from 1, and rows from 0.
@@ -20,9 +20,15 @@ class DrawnGrid {
     int open_line = -1, lost_load = -1, lost_plant = -1;
   };
 
-  explicit DrawnGrid(std::uint64_t seed) : random_(seed) {
+  // With a spur, the last bus hangs on line `spur` alone, which may have charging, and is seldom measured.
+  explicit DrawnGrid(std::uint64_t seed, bool has_spur = false) : random_(seed), mishaps_(seed) {
     for (int bus = 0; bus < size; ++bus) add_line(bus, (bus + 1) % size);
     std::array chords{std::pair(0, 3), std::pair(1, 6), std::pair(2, 8), std::pair(4, 7), std::pair(5, 9)};
+    if (has_spur) {
+      lines.back().from = chords.back().second = spur;
+      lines[spur].charging_pu = 0.06 * below(2);
+      is_silent_.back() = below(4) > 0;
+    }
     std::ranges::shuffle(chords, random_);
     for (const auto& [from, to] : std::span(chords).first(2)) add_line(from, to);
     for (Complex& load : loads_) load = Complex(1, -0.15) * uniform(0.5, 1.5);
@@ -61,14 +67,21 @@ class DrawnGrid {
     return most;
   }
 
-  // The last version of each event.
-  std::vector<Event> play(Service changed, bool is_undone) {
-    const double length_s = (is_undone ? undone_s : happens_s) + 6;
+  // The last version of each event. A busy site skips some estimates, makes others before every station's
+  // frame has come, and corrects those later.
+  std::vector<Event> play(Service changed, bool is_undone, bool is_busy = false) {
+    const double length_s = (is_undone ? undone_s : happens_s) + 9;  // A loss can be held back for 7 s.
     const Voltages at_rest = solve({});
     for (Plant& plant : plants) plant.driven_pu = output_of(plant, at_rest).real();
     estimation::CellEstimators estimators(model, {});
     Detectors detectors;
     std::map<std::string, Event> told;
+    const auto show = [&](const estimation::Readings& readings) {
+      for (const Event& event :
+           detectors.add(model, readings.time, 1, estimators.estimate_each(readings).at(0)))
+        told[event.id] = event;
+    };
+    std::optional<estimation::Readings> late;
     constexpr int steps_per_second = 120;
     for (int step = 0; step < length_s * steps_per_second; ++step) {
       const double time_s = static_cast<double>(step) / steps_per_second;
@@ -82,9 +95,12 @@ class DrawnGrid {
       }
       if (step % (steps_per_second / rate) != 0) continue;
       const Instant time = start + from_seconds(time_s);
-      for (const Event& event :
-           detectors.add(model, time, 1, estimators.estimate_each(read(time, voltages, service)).at(0)))
-        told[event.id] = event;
+      const estimation::Readings readings = read(time, voltages, service);
+      const int mishap = is_busy ? static_cast<int>(mishaps_() % 10) : -1;
+      if (mishap == 0) continue;
+      show(mishap == 1 ? thinned(readings) : readings);
+      if (late) show(*std::exchange(late, std::nullopt));
+      if (mishap == 1) late = readings;
     }
     std::vector<Event> events;
     events.reserve(told.size());
@@ -120,7 +136,8 @@ class DrawnGrid {
   [[nodiscard]] Complex current_of(int line, grid::End end, const Voltages& voltages, Service service) const {
     const grid::Branch& one = lines.at(line);
     const Complex sent = (voltages.at(one.from) - voltages.at(one.to)) / one.impedance_pu;
-    return line == service.open_line ? 0 : end == grid::End::from ? sent : -sent;
+    const Complex charging = Complex(0, one.charging_pu / 2) * voltages.at(grid::bus_at(one, end));
+    return line == service.open_line ? 0 : charging + (end == grid::End::from ? sent : -sent);
   }
 
   [[nodiscard]] Complex power_of(int line, grid::End end, Service service) const {
@@ -137,8 +154,9 @@ class DrawnGrid {
     for (int line = 0; line < std::ssize(lines); ++line) {
       const auto from = lines[line].from, to = lines[line].to;
       const Complex admittance = line == service.open_line ? 0 : 1.0 / lines[line].impedance_pu;
-      y[from][from] += admittance, y[to][to] += admittance, y[from][to] -= admittance,
-          y[to][from] -= admittance;
+      const Complex own =
+          admittance + Complex(0, line == service.open_line ? 0 : lines[line].charging_pu / 2);
+      y[from][from] += own, y[to][to] += own, y[from][to] -= admittance, y[to][from] -= admittance;
     }
     for (int index = 0; index < std::ssize(plants); ++index) {
       const Plant& plant = plants[index];
@@ -196,7 +214,15 @@ class DrawnGrid {
     return readings;
   }
 
-  std::mt19937_64 random_;
+  estimation::Readings thinned(estimation::Readings readings) {
+    const estimation::Readings none(*model, readings.time);
+    for (std::size_t station = 0; station < readings.stations.size(); ++station) {
+      if (mishaps_() % 3 == 0) readings.stations[station] = none.stations[station];
+    }
+    return readings;
+  }
+
+  std::mt19937_64 random_, mishaps_;
   Voltages loads_{};  // Admittances.
   std::array<bool, size> is_silent_{};
 };

@@ -47,6 +47,36 @@ TEST(Oscillations, HaveTheirFrequencySizeAndSourceDespiteGaps) {
   }
 }
 
+TEST(Oscillations, ASmallOneIsToldBesideALargerAndNoneIsMadeUp) {
+  const char* wanted = std::getenv("MERIDIAN_SEEDS");
+  for (int seed = 0; seed < (wanted != nullptr ? std::stoi(wanted) : 16); ++seed) {
+    std::mt19937_64 random(seed);
+    const auto draw = [&](double least, double most) {
+      return std::uniform_real_distribution(least, most)(random);
+    };
+    const double large_hz = draw(0.4, 1.5), small_hz = large_hz + (seed % 2 == 0 ? 1 : -1) * draw(0.05, 0.15);
+    const double large_pu = draw(1, 4), small_pu = seed % 4 == 3 ? 0 : draw(0.25, 0.5),
+                 small_at_s = draw(1, 10);
+    const double damping = draw(-0.001, 0.002);
+    SCOPED_TRACE(fmt::format("seed {}: {:.2f} pu at {:.3f} Hz, and {:.2f} at {:.3f}", seed, large_pu,
+                             large_hz, small_pu, small_hz));
+    const auto script = [&](Moment& moment) {
+      const double phase = turn_rad * large_hz * std::max(moment.time_s - 3, 0.0);
+      const double large = large_pu * std::exp(-damping * phase) * std::sin(phase),
+                   small =
+                       small_pu * std::sin(turn_rad * small_hz * std::max(moment.time_s - small_at_s, 0.0));
+      moment.injections_pu = {4 - large - small, -4 + small, 4 + large, -4, 4, -4};
+    };
+    const std::vector<Event> events = named(events_in(42, script, "kind\n", 15));
+    const auto count_at = [&](double hz) {
+      return std::ranges::count_if(events, [&](const Event& one) { return std::abs(one.hz - hz) < 0.01; });
+    };
+    EXPECT_EQ(count_at(large_hz), 1);
+    EXPECT_EQ(count_at(small_hz), small_pu > 0 ? 1 : 0);
+    EXPECT_EQ(events.size(), small_pu > 0 ? 2U : 1U);
+  }
+}
+
 TEST(Oscillations, HarmonicsArePartOfTheirFundamental) {
   const Event event = only(named(events_in(
       40,

@@ -105,7 +105,8 @@ TEST(Scenarios, NoReportedSplitOrWrongReportRaisesAnEvent) {
   const Played wrong("wrong-scada", 15, 1, {400, grid::add_substations});
   for (const auto& [id, event] : wrong.told) {
     EXPECT_TRUE(std::ranges::includes(event.buses, wrong.buses)) << event.text;
-    EXPECT_NE(event.text.find("or bus coupler"), std::string::npos) << event.text;
+    EXPECT_TRUE(event.kind == Kind::disturbance || event.text.find("or bus coupler") != std::string::npos)
+        << event.text;
   }
 }
 

@@ -8,17 +8,24 @@
 namespace meridian::analytics {
 namespace {
 
-enum class Change : std::uint8_t { trip, reclosing, lost_load, lost_plant, none };
+enum class Change : std::uint8_t { trip, reclosing, lost_load, lost_plant, none, idle_spur, tripped_spur };
 
 struct Truth {
   DrawnGrid::Service service;
   Kind kind = Kind::disturbance;
   std::vector<BusNumber> buses;
   double mw = no_value;
+  std::vector<BusNumber> tripped;  // The ends of a line whose trip has cut that load off.
 };
 
 Truth draw_change(DrawnGrid& grid, Change change) {
   if (change == Change::none) return {};
+  if (constexpr int last = DrawnGrid::size - 1; change == Change::idle_spur) {
+    return {{.lost_load = last}, Kind::load_loss, {last + 1}, grid.load_mw(last)};
+  } else if (change == Change::tripped_spur) {
+    return {
+        {.open_line = DrawnGrid::spur}, Kind::load_loss, {last + 1}, grid.load_mw(last), {last, last + 1}};
+  }
   if (change == Change::lost_plant) {
     const int plant = grid.below(3);
     return {
@@ -43,24 +50,32 @@ bool is_at(Instant time, double seconds, double within_s = 0.25) {
 }
 
 bool is_true(const Event& event, const Truth& truth) {
-  const bool is_in_time = is_at(event.began, DrawnGrid::happens_s);
+  const Instant happens = DrawnGrid::start + from_seconds(DrawnGrid::happens_s);
+  const bool is_in_time = is_at(event.began, DrawnGrid::happens_s) ||
+                          (event.caveats.began_earliest.value_or(happens) < happens && happens < event.began);
   if (event.kind == Kind::disturbance) return is_in_time || is_at(event.began, DrawnGrid::undone_s);
+  if (event.kind == Kind::line_trip && event.buses == truth.tripped) return is_in_time;
   return is_in_time && event.kind == truth.kind && std::ranges::includes(event.buses, truth.buses) &&
          !(std::abs(event.mw - truth.mw) > event.addenda.mw_error);
 }
 
-class DrawnChanges : public ::testing::TestWithParam<std::pair<Change, double>> {};
+class DrawnChanges : public ::testing::TestWithParam<std::tuple<std::pair<Change, double>, bool>> {};
 
 TEST_P(DrawnChanges, AreToldAndNeverMisnamed) {
-  const auto [change, named_share_least] = GetParam();
+  const auto [change, named_share_least] = std::get<0>(GetParam());
+  const bool is_busy = std::get<1>(GetParam());
+  const char* first = std::getenv("MERIDIAN_FIRST_SEED");
+  const int first_seed = first != nullptr ? std::stoi(first) : 0;
   const char* wanted = std::getenv("MERIDIAN_SEEDS");
   const int seeds = wanted != nullptr ? std::stoi(wanted) : 100;
   int named = 0;
-  for (int seed = 0; seed < seeds; ++seed) {
-    DrawnGrid grid(seed);
+  for (int seed = first_seed; seed < first_seed + seeds; ++seed) {
+    DrawnGrid grid(seed, change >= Change::idle_spur);
     const Truth truth = draw_change(grid, change);
     const double step_mw = grid.largest_step_mw(truth.service);
-    std::vector<Event> events = grid.play(truth.service, change == Change::reclosing);
+    std::vector<Event> events = grid.play(truth.service, change == Change::reclosing, is_busy);
+    const bool has_died = change == Change::tripped_spur &&
+                          std::ranges::any_of(events, [](const Event& one) { return one.value < 0.1; });
     // A change can really pass a limit.
     if (change != Change::none)
       std::erase_if(events, [](const Event& one) { return one.kind == Kind::limit; });
@@ -72,21 +87,25 @@ TEST_P(DrawnChanges, AreToldAndNeverMisnamed) {
       EXPECT_TRUE(change != Change::none && is_true(event, truth))
           << "False: " << scene << ": " << event.text << " It began at " << format_time(event.began);
     }
-    EXPECT_TRUE(step_mw < 30 || !events.empty()) << "Untold: " << scene << ", with a step of " << step_mw;
+    EXPECT_TRUE(step_mw < 30 || has_died || !events.empty())
+        << "Untold: " << scene << ", with a step of " << step_mw;
     named += std::ranges::count_if(
                  events, [&](const Event& one) { return one.kind == truth.kind && is_true(one, truth); }) > 0
                  ? 1
                  : 0;
   }
   fmt::print("{} of {} have their name.\n", named, seeds);
-  EXPECT_GE(named, named_share_least * seeds);
+  EXPECT_GE(named, (named_share_least - (is_busy ? 0.05 : 0)) * seeds);
 }
 
-INSTANTIATE_TEST_SUITE_P(Kinds, DrawnChanges,
-                         ::testing::Values(std::pair(Change::trip, 0.9), std::pair(Change::reclosing, 0.9),
-                                           std::pair(Change::lost_load, 0.95),
-                                           std::pair(Change::lost_plant, 0.95),
-                                           std::pair(Change::none, 0.0)));
+INSTANTIATE_TEST_SUITE_P(
+    Kinds, DrawnChanges,
+    ::testing::Combine(::testing::Values(std::pair(Change::trip, 0.9), std::pair(Change::reclosing, 0.9),
+                                         std::pair(Change::lost_load, 0.95),
+                                         std::pair(Change::lost_plant, 0.95), std::pair(Change::none, 0.0),
+                                         std::pair(Change::idle_spur, 0.7),
+                                         std::pair(Change::tripped_spur, 0.7)),
+                       ::testing::Bool()));
 
 }  // namespace
 }  // namespace meridian::analytics

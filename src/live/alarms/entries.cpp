@@ -66,7 +66,7 @@ std::vector<analytics::BlindSpot> blind_spots_in(const logbook::Entry& entry) {
 }
 
 void add_blind_spots(const logbook::Entry& entry, const Search& search, std::bitset<kind_count> kinds,
-                     std::optional<Instant> present, Found& found) {
+                     Instant present, Found& found) {
   try {
     for (analytics::BlindSpot& spot : blind_spots_in(entry)) {
       if (std::ranges::none_of(spot.kinds,
@@ -85,6 +85,26 @@ void add_blind_spots(const logbook::Entry& entry, const Search& search, std::bit
   } catch (const Malformed& error) {
     found.doubts.push_back(fmt::format("a note of blind spots can't be read, as {}", error.what()));
   }
+}
+
+// One spot stands for all of a search's notes, as a day of a large grid has over a thousand.
+void add_darkness(const logbook::Book& book, const Search& search, Instant present, Found& found) {
+  constexpr Duration noted_within = 2s;
+  logbook::Span span{Instant::max(), Instant{}};
+  std::vector<analytics::BlindSpot> all;
+  for (const auto& [place, entry] : book.by_place()) {
+    const bool goes_on = entry.until >= present - noted_within;
+    if (entry.topic != Topic::darkness || !(goes_on || search.with_past_darkness) ||
+        !search.span.touches(entry))
+      continue;
+    Found one;
+    add_blind_spots(entry, search, std::bitset<kind_count>().set(), Instant::max(), one);
+    std::ranges::move(one.doubts, std::back_inserter(found.doubts));
+    if (one.blind_spots.empty()) continue;
+    analytics::widen(all, std::array{one.blind_spots.front().second});
+    span = {std::min(span.from, entry.from), goes_on ? Instant::max() : std::max(span.until, entry.until)};
+  }
+  for (analytics::BlindSpot& spot : all) found.blind_spots.emplace_back(span, std::move(spot));
 }
 
 }  // namespace
@@ -119,6 +139,12 @@ logbook::Entry entry_of(const Watched& watched) {
           .until = watched.span.until,
           .updated = watched.span.until,
           .body = is_partial ? pack(encode(watched.blind_spots), blind_spots_format) : ""};
+}
+
+logbook::Entry darkness_entry(const Watched& darkness) {
+  logbook::Entry entry = entry_of(darkness);
+  entry.topic = Topic::darkness;
+  return entry;
 }
 
 // A provisional end isn't final: its watcher may go on, and the saved run has yet to judge it.
@@ -193,7 +219,7 @@ Found find_events(const logbook::BookClient& mirror, const Search& search, Insta
   Found found;
   if (!mirror.is_whole())
     found.doubts.emplace_back("fewer than three of the logbook's stores have answered and caught up");
-  const std::optional<Instant> present = is_being_watched(mirror, now) ? watched_until(mirror) : std::nullopt;
+  const Instant present = is_being_watched(mirror, now) ? watched_until(mirror).value() : Instant::max();
   for (const auto& [place, entry] : mirror.book().by_place()) {
     if (!search.span.touches(entry)) continue;
     if (entry.topic == Topic::partial_watch) add_blind_spots(entry, search, kinds, present, found);
@@ -212,6 +238,7 @@ Found find_events(const logbook::BookClient& mirror, const Search& search, Insta
     if (search.buses.empty() || std::ranges::any_of(search.buses, concerns))
       found.events.push_back(std::move(*event));
   }
+  add_darkness(mirror.book(), search, present, found);
   std::ranges::sort(found.events, {}, [](const Event& event) { return std::tie(event.began, event.id); });
   found.unwatched =
       gaps_between(watched_spans(mirror.book()), {search.span.from, std::min(search.span.until, now)});

@@ -44,6 +44,9 @@ struct Watched {
 };
 
 logbook::Entry entry_of(const Watched& watched);
+// Dark buses have notes of their own. They come and go all the time, and release 0.5 takes a note of watching
+// that has blind spots for none.
+logbook::Entry darkness_entry(const Watched& darkness);
 inline bool tells_of_watching(const logbook::Entry& entry) {
   return entry.topic == logbook::Topic::watch || entry.topic == logbook::Topic::partial_watch;
 }
@@ -60,6 +63,7 @@ struct Search {
   std::vector<std::string> kinds;  // Any, if there are none. The same goes for buses.
   std::vector<analytics::BusNumber> buses;
   bool with_withdrawn = false;
+  bool with_past_darkness = true;
 };
 
 struct Found {

@@ -8,7 +8,7 @@
 namespace meridian::alarms {
 namespace {
 
-constexpr std::uint8_t head_format = 1;
+constexpr std::uint8_t head_format = 2;
 constexpr Duration warm_up = 1s;
 constexpr int angles_rate_least = 3;  // For them to give a frequency by themselves.
 // A span lasts at least so long before a change of its blind spots ends it: if they come or go, and
@@ -99,7 +99,14 @@ bool Run::look_at(const Sighting& sighting) {
 }
 
 void Run::note_watched(Instant time) {
-  const std::vector<analytics::BlindSpot>& spots = detectors_.blind_spots();
+  std::vector<analytics::BlindSpot> spots;
+  for (const analytics::BlindSpot& spot : detectors_.blind_spots()) {
+    if (spot.is_dark()) {
+      note_dark(time, spot);
+    } else {
+      spots.push_back(spot);
+    }
+  }
   logbook::Span& span = watched_.span;
   const bool is_broken = time - span.until > step_max(options_.rate);
   const Duration lasts = spots.empty() == watched_.blind_spots.empty() ? same_spots_last : spot_lasts;
@@ -109,6 +116,19 @@ void Run::note_watched(Instant time) {
   }
   span.until = time;
   if (spots != watched_.blind_spots) analytics::widen(watched_.blind_spots, spots);
+}
+
+// The detectors look for dark buses once a second, in the last two.
+void Run::note_dark(Instant time, const analytics::BlindSpot& spot) {
+  logbook::Span& span = darkness_.span;
+  std::vector<analytics::BlindSpot>& all = darkness_.blind_spots;
+  if (time - span.until < 1s && std::ranges::includes(all.front().buses, spot.buses)) return;
+  const bool is_old = time - span.from > same_spots_last;
+  if (all.empty() || (is_old && (time - span.until > spot_lasts || spot != all.front())))
+    darkness_ = {{time - 2s}};
+  span.until = time;
+  analytics::widen(all, std::span(&spot, 1));
+  news_.merge(darkness_entry(darkness_));
 }
 
 void Run::flush_watched() {

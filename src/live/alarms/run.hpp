@@ -30,6 +30,7 @@ class Run {
   bool look_at(const Sighting& sighting);
   // For an event that the logbook has open, and that this run knows nothing of.
   void end_stray(Event event);
+  void add_news(const logbook::Entry& entry) { news_.merge(entry); }
 
   std::string head();  // With all its news.
   // The latest version of each entry that isn't known to be saved.
@@ -45,6 +46,7 @@ class Run {
  private:
   void note_watched(Instant time);
   void flush_watched();
+  void note_dark(Instant time, const analytics::BlindSpot& spot);
 
   Options options_;
   analytics::Detectors detectors_;
@@ -56,9 +58,10 @@ class Run {
   std::uint64_t edition_ = 0;
   std::set<std::string> open_;
   Watched watched_{.span = {.until = {}}};  // The span that still grows.
+  Watched darkness_{.span = {.until = {}}};
 
  public:
-  MERIDIAN_FIELDS(edition_, open_, watched_)
+  MERIDIAN_FIELDS(edition_, open_, watched_, darkness_)
 };
 
 // From one estimate to the next. A short circuit can hide in a longer step.

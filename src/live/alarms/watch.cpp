@@ -4,9 +4,9 @@
 
 #include "alarms/archived_sightings.hpp"
 #include "alarms/event_metrics.hpp"
+#include "alarms/outbox_file.hpp"
 #include "alarms/watcher.hpp"
 #include "gateway/node_subscription.hpp"
-#include "logbook/book_file.hpp"
 #include "node/thread_worker.hpp"
 #include "site/history/history.hpp"
 
@@ -28,32 +28,19 @@ std::optional<int> rank_among_gateways(const site::Site& site, const std::string
   return std::nullopt;
 }
 
-// Releases 0.4 and 0.5 kept what waited for the stores in a logbook of the gateway's own.
-std::vector<logbook::Entry> read_left_entries(Disk& disk) {
-  try {
-    std::vector<logbook::Entry> entries = logbook::read_book(disk).entries;
-    std::erase_if(entries, [](const logbook::Entry& entry) { return entry.topic == logbook::Topic::duty; });
-    return entries;
-  } catch (const Error& error) {
-    log::warn("can't read the events that waited for the stores: {}", error.what());
-    return {};
-  }
-}
-
 }  // namespace
 
 class Watch::Duty final : Watcher::Host, logbook::LinkListener {
  public:
-  Duty(Watch& watch, const site::SitePtr& site, std::vector<logbook::Entry> left)
+  Duty(Watch& watch, const site::SitePtr& site, std::optional<OutboxFile::Entries> left)
       : watch_(watch),
         site_(site),
         links_(loop_, site, watch.tls_, 0, *this),
         watcher_(*this, links_, site->find_node(watch.gateway_)->id,
-                 {site->settings.model_error, site->settings.rate, &team_}, wall_clock() - 1h) {
-    if (!left.empty()) {
-      watcher_.logbook().put_all(std::move(left));
-      last_left_put_ = watcher_.logbook().last_put();
-    }
+                 {site->settings.model_error, site->settings.rate, &team_}, wall_clock() - 1h),
+        outbox_(loop_, *watch.disk_, left.has_value(),
+                [this](OutboxFile::Entries entries) { watcher_.resume(std::move(entries)); }) {
+    if (left) watcher_.resume(std::move(*left));
     watcher_.set_limits(limits_in(*site));
     set_site(site);
     work_.start_in(0ms);
@@ -108,13 +95,6 @@ class Watch::Duty final : Watcher::Host, logbook::LinkListener {
   void work() {
     work_.start_in(watcher_.work() ? 0ms : Watcher::tick);
     unsaved_ = static_cast<double>(watcher_.unsaved());
-    if (last_left_put_ == 0 || !watcher_.logbook().has_saved_through(last_left_put_)) return;
-    last_left_put_ = 0;
-    try {
-      watch_.disk_->remove(logbook::file_name_of(logbook::Volume::events));
-    } catch (const DiskError& error) {
-      log::warn("can't remove the events that the stores now have: {}", error.what());
-    }
   }
 
   void on_link_up(NodeId store) override { watcher_.on_link_up(store); }
@@ -128,6 +108,7 @@ class Watch::Duty final : Watcher::Host, logbook::LinkListener {
   std::uint64_t random() override { return std::random_device()(); }
   void on_event(const Event& event) override { metrics_.note(event); }
   void on_provisional(const logbook::Entry& entry) override { watch_.on_provisional_(entry); }
+  void keep(std::vector<logbook::Entry> entries) override { outbox_.keep(std::move(entries)); }
   void on_watched(Instant time) override { watched_until_ = to_seconds(time.time_since_epoch()); }
 
   void fetch(logbook::Span span) override {
@@ -167,7 +148,7 @@ class Watch::Duty final : Watcher::Host, logbook::LinkListener {
       metrics_.gauge("unsaved", "Entries of the logbook that three stores have yet to save");
   logbook::KeeperLinks links_;
   Watcher watcher_;
-  std::uint64_t last_left_put_ = 0;
+  OutboxFile outbox_;
   std::uint32_t every_ = 0;
   net::Timer work_{loop_, [this] { work(); }};
   // The gateway's time has stepped back, and detectors only go forward.
@@ -197,8 +178,9 @@ void Watch::set_site(site::SitePtr site) {
 
 void Watch::begin_duty(site::SitePtr site) {
   duty_.reset();
-  std::vector<logbook::Entry> left = read_left_entries(*disk_);
-  if (site->find_node(gateway_) != nullptr && (rank_among_gateways(*site, gateway_) || !left.empty()))
+  std::optional<OutboxFile::Entries> left = OutboxFile::read(*disk_);
+  if (site->find_node(gateway_) != nullptr &&
+      (rank_among_gateways(*site, gateway_) || !left || !left->empty()))
     duty_ = std::make_unique<Duty>(*this, site, std::move(left));
 }
 

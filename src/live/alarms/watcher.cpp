@@ -1,5 +1,7 @@
 #include "alarms/watcher.hpp"
 
+#include <ranges>
+
 #include "alarms/provisional.hpp"
 #include "base/log.hpp"
 
@@ -49,6 +51,22 @@ void Watcher::apply_limits() {
   }
 }
 
+void Watcher::resume(std::vector<Entry> kept) {
+  for (const Entry& entry : kept) {
+    if (entry.topic == Topic::provisional) host_.on_provisional(entry);
+  }
+  put_and_keep(std::move(kept));
+}
+
+void Watcher::put_and_keep(std::vector<Entry> entries) {
+  if (entries.empty()) return;
+  for (const Entry& entry : entries) kept_.merge(entry);
+  client_.put_all(std::move(entries));
+  kept_through_ = client_.last_put();
+  const auto all = kept_.by_place() | std::views::values;
+  host_.keep({all.begin(), all.end()});
+}
+
 void Watcher::on_live(Sighting sighting) {
   const Duration now = host_.steady_time();
   // With no estimates, the leader has had nothing to say either.
@@ -57,7 +75,13 @@ void Watcher::on_live(Sighting sighting) {
   inbox_.add_live(now, std::move(sighting));
 }
 
+// The stores may all be back on old disks, and a head that follows takes the open events as told.
 void Watcher::on_link_up(NodeId store) {
+  std::vector<Entry> open;
+  for (const auto& [place, entry] : client_.book().by_place()) {
+    if (entry.topic == Topic::event && !entry.is_final) open.push_back(entry);
+  }
+  client_.put_all(std::move(open));
   client_.on_link_up(store);
   ballot_.on_link_up(store);
 }
@@ -94,6 +118,10 @@ bool Watcher::work() {
     if (run_->look_at(*sighting)) host_.on_watched(sighting->estimate.time);
   }
   read_book(now);
+  if (!kept_.by_place().empty() && client_.has_saved_through(kept_through_)) {
+    kept_.forget_through(kept_.last_place());
+    host_.keep({});
+  }
   if (ballot_.is_open() && ballot_.term() != Term{} && ballot_.latest_term() > ballot_.term())
     stand_down(now);
   if (!lead_ && rank_ && live_at_ && now - *live_at_ <= live_silence_max) stand_by(now);
@@ -138,8 +166,33 @@ void Watcher::take_lead(Duration now) {
   log::info("watches the grid's events, in term {}", ballot_.term().round);
   lead_ = Lead{ballot_.term(), now};
   is_hurried_ = false;
+  if (run_ && run_->last() < inbox_.newest() - Inbox::backlog_max) end_what_ended_unwatched();
   begin_run(now, false);
   propose_head(now);
+}
+
+// The run is about to pass over a span. An event that a stand-in saw end in it must not go on across it, or
+// it would swallow the next of its kind.
+void Watcher::end_what_ended_unwatched() {
+  const Run& old = run_.value();
+  logbook::Book known = client_.book();
+  std::vector<Entry> news;
+  for (const auto& [place, entry] : old.news().by_place()) known.merge(news.emplace_back(entry));
+  std::vector<Event> open;
+  for (const auto& [place, entry] : known.by_place()) {
+    std::optional<Event> event =
+        entry.topic == Topic::event && !entry.is_final ? event_in(entry) : std::nullopt;
+    if (!event) continue;
+    if (const auto ended = as_provisionally_ended(*event, known, inbox_.newest() - Inbox::backlog_max)) {
+      news.push_back(entry_of(*ended));
+    } else {
+      open.push_back(std::move(*event));
+    }
+  }
+  if (news.size() == old.news().by_place().size()) return;
+  const Instant last = old.last();
+  run_.emplace(options_, std::move(open), last);
+  for (const Entry& entry : news) run_->add_news(entry);
 }
 
 // With no head, it goes on from what the logbook shows: an earlier release kept none, and a stand-in gets
@@ -156,7 +209,8 @@ void Watcher::begin_run(Duration now, bool is_provisional) {
       last = std::max(last, event->updated);
       if (!event->ended) open.push_back(std::move(*event));
     }
-    run_.emplace(options_, std::move(open), last);
+    // A stand-in that knows of no past can't say for how long the first breaches that it sees have lasted.
+    run_.emplace(options_, std::move(open), is_provisional ? std::max(last, Instant{} + 1us) : last);
   }
   apply_limits();
   told_provisionally_ = 0;
@@ -237,11 +291,11 @@ void Watcher::tell_provisionally(Duration now) {
   }
   told_provisionally_ = run.news().last_place();
   if (!lead_) run.forget_news_through(told_provisionally_);
+  put_and_keep(std::move(entries));
   if (now - pulsed_at_ >= head_interval && live_at_ > pulsed_at_) {
     pulsed_at_ = now;
-    entries.push_back(logbook::provisional_pulse(inbox_.newest()));
+    client_.put(logbook::provisional_pulse(inbox_.newest()));
   }
-  if (!entries.empty()) client_.put_all(std::move(entries));
 }
 
 void Watcher::read_book(Duration now) {

@@ -26,6 +26,8 @@ class Watcher final : public logbook::LinkListener {
     virtual void fetch(logbook::Span span) = 0;       // From the archive, for one later call of on_fetched.
     virtual void on_event(const Event& /*event*/) {}  // The version that stands, whoever has told it.
     virtual void on_provisional(const logbook::Entry& /*entry*/) {}  // Of its own, which no store may get.
+    // These wait for the stores, in place of those before. The next life is to `resume` with them.
+    virtual void keep(std::vector<logbook::Entry> entries) = 0;
     virtual void on_watched(Instant /*time*/) {}
   };
 
@@ -36,6 +38,8 @@ class Watcher final : public logbook::LinkListener {
   void set_rank(std::optional<int> rank);
   void set_pace(Inbox::Pace pace) { inbox_.set_pace(pace); }
   void set_limits(std::optional<StoredLimits> limits);
+
+  void resume(std::vector<logbook::Entry> kept);
 
   void on_live(Sighting sighting);
   void on_fetched(Fetched fetched) { inbox_.on_fetched(host_.steady_time(), std::move(fetched)); }
@@ -76,6 +80,8 @@ class Watcher final : public logbook::LinkListener {
   void propose_head(Duration now);
   void publish();
   void tell_provisionally(Duration now);
+  void put_and_keep(std::vector<logbook::Entry> entries);
+  void end_what_ended_unwatched();
   void read_book(Duration now);
   void tie_loose_ends(Duration now);
 
@@ -101,6 +107,9 @@ class Watcher final : public logbook::LinkListener {
 
   std::uint64_t told_provisionally_ = 0;  // A place in the run's news.
   Duration pulsed_at_{};
+  // Events that no head has, until the stores have saved the client's puts up to `kept_through_`.
+  logbook::Book kept_;
+  std::uint64_t kept_through_ = 0;
   std::uint64_t read_place_ = 0;
   // The open and the provisional events, and since when the book has had them so.
   std::map<logbook::Entry::Key, Duration> loose_;

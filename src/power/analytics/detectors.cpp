@@ -40,24 +40,36 @@ struct Detectors::Parts {
   }
 
   [[nodiscard]] bool may_get_a_name(Instant time) const {
-    return losses.has_found(time) || trips.suspects(time) ||
+    return losses.holds_back(time) || trips.suspects(time) ||
            std::ranges::any_of(limits, [&](const auto& entry) {
              return entry.second.follows_steps() && entry.second.has_delay_running_from(time);
            });
   }
 
+  // That it can have made a bus take or give. A branch that is only doubted may stand for another near it.
+  [[nodiscard]] double most_mw_of(const Event& event) const {
+    const std::optional<grid::BranchEnd> end =
+        event.kind == Kind::line_trip ? equipment->find_end(*event.bus, event.branch) : std::nullopt;
+    if (event.kind == Kind::limit || (end && history.newest().has(end->branch, branch_flag::doubted)))
+      return no_value;
+    return event.mw + std::fmax(event.addenda.mw_error, 0);
+  }
+
   void note_named(const Event& event) {
     if (event.kind == Kind::oscillation) return;
+    const auto note = [&](Instant time) {
+      disturbances.note({time, event.buses, most_mw_of(event), history.newest().first});
+    };
     if (event.kind == Kind::limit) {
       const LimitWatch& watch = limits.at(event.limit);
       if (!watch.follows_steps() || event.buses.empty()) return;
-      if (event.ended) disturbances.note_named(*event.ended - watch.limit().delay);
+      if (event.ended) note(*event.ended - watch.limit().delay);
     }
-    if (event.raised == last) disturbances.note_named(event.began);
-    if (event.caveats.rejoined) disturbances.note_named(*event.caveats.rejoined);
+    if (event.raised == last) note(event.began);
+    if (event.caveats.rejoined) note(*event.caveats.rejoined);
     if (event.kind != Kind::line_trip || !event.ended) return;
     // It is ended when its flow steps back, or else once it has been seen closed for a second.
-    disturbances.note_named(*event.ended - (event.addenda.seems_closed ? 0s : 1s));
+    note(*event.ended - (event.addenda.seems_closed ? 0s : 1s));
   }
 
   void watch_islands_and_limits(Bulletin& bulletin) {

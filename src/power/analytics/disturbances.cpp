@@ -1,41 +1,87 @@
 #include "analytics/disturbances.hpp"
 
+#include <ranges>
+#include <set>
+
+#include "analytics/transfers.hpp"
 #include "analytics/wiring.hpp"
 
 namespace meridian::analytics {
 namespace {
 
+using Cause = DisturbanceDetector::Cause;
+
 constexpr Duration shown_within = 2500ms;  // A switching. The tick before the step must still be whole.
 constexpr Duration named_within = 1min;
+constexpr Duration lapse_max = 20s;  // The history must still reach back before it.
+constexpr std::size_t level_ticks = 5;
 constexpr Duration steps_join_within = 10s;
-constexpr std::size_t meters_tried_max = 50;
+constexpr std::size_t meters_tried_max = 100;  // In a tick. Those that have stepped make room in the next.
 // A flow that is read still moves by so much when the readings around it come and go.
 constexpr float unrest_share = 0.05F;
 
-// Whether the estimates show that something was opened or closed between these ticks, which could make such a
-// step.
-bool shows_switching(const Equipment& equipment, const Tick& before, const Tick& after, float step_pu) {
+Series read_flows(Ticks ticks, BranchIndex index) {
+  return series_of(ticks, [&](const Tick& tick) {
+    return tick.has(index, branch_flag::unread) ? NAN : tick.p_from_pu[index];
+  });
+}
+
+// What the estimates show to have been opened or closed since just before that time.
+std::vector<Cause> switchings_since(const History& history, Instant time) {
+  const Equipment& equipment = history.equipment();
+  const Tick& after = history.newest();
+  const Ticks earlier =
+      history.aged(History::ticks_max, after.index - tick_of(time) + StepWindow::half_gap_ticks);
+  if (earlier.empty()) return {};
+  const Tick& before = earlier.back();
+  std::vector<Cause> causes;
+  const auto note = [&](BusIndex one, BusIndex other, double mw = no_value) {
+    causes.push_back({time, equipment.numbers_of(std::array{one, other}), mw, after.first});
+  };
   for (BranchIndex index = 0; index < equipment.branch_count(); ++index) {
     const auto differs_in = [&](std::uint8_t flag) {
       return before.has(index, flag) != after.has(index, flag);
     };
-    if (differs_in(branch_flag::moved) ||
-        (differs_in(branch_flag::open) &&
-         !(std::abs(before.p_from_pu[index] - after.p_from_pu[index]) < step_pu / 4)))
-      return true;
+    const grid::Branch& branch = equipment.network.branches[index];
+    if (differs_in(branch_flag::moved)) {
+      note(branch.from, branch.to);
+    } else if (differs_in(branch_flag::open)) {
+      note(branch.from, branch.to,
+           std::abs(before.p_from_pu[index] - after.p_from_pu[index]) * equipment.network.base_mva);
+    }
   }
-  if (!std::ranges::equal(before.bus_flags, after.bus_flags,
-                          [](int one, int other) { return ((one ^ other) & bus_flag::split) == 0; }) &&
-      !before.bus_flags.empty())
-    return true;
-  return std::ranges::any_of(equipment.couplers, [&](const auto& ends) {
+  for (BusIndex bus = 0; bus < std::ssize(before.bus_flags); ++bus) {
+    if (((before.bus_flags[bus] ^ after.bus_flags[bus]) & bus_flag::split) != 0) note(bus, bus);
+  }
+  for (const auto& ends : equipment.couplers) {
     const auto is_apart_in = [&](const Tick& tick) {
       return std::abs(std::polar(1.0F, tick.angle_rad[ends.first] - tick.angle_rad[ends.second]) *
                           tick.vm_pu[ends.first] -
                       tick.vm_pu[ends.second]) >= one_voltage_within_pu;
     };
-    return is_apart_in(before) != is_apart_in(after);
-  });
+    if (is_apart_in(before) != is_apart_in(after)) note(ends.first, ends.second);
+  }
+  return causes;
+}
+
+// By branch: how its flow changed at that time, at once or within a second, whichever is more. Machines swing
+// in between. If the history no longer reaches back so far, nothing is known to have changed.
+Column flow_changes_at(const History& history, Instant time) {
+  const Slot age = history.newest().index - tick_of(time);
+  const Ticks before = history.aged(age + StepWindow::side_ticks, age + StepWindow::half_gap_ticks);
+  Column changes_pu(history.equipment().branch_count());
+  if (before.empty()) return changes_pu;
+  const Column before_pu = mean_of(before, &Tick::p_from_pu);
+  for (const Ticks after :
+       {history.aged(age - 1, age - 4), history.aged(age - 5, age - StepWindow::middle_age)}) {
+    if (after.empty()) continue;
+    const Column after_pu = mean_of(after, &Tick::p_from_pu);
+    for (std::size_t row = 0; row < changes_pu.size(); ++row) {
+      const float change_pu = std::abs(after_pu[row] - before_pu[row]);
+      changes_pu[row] = std::isnan(change_pu) ? INFINITY : std::max(changes_pu[row], change_pu);
+    }
+  }
+  return changes_pu;
 }
 
 }  // namespace
@@ -50,62 +96,181 @@ void DisturbanceDetector::search(const FlowChanges& changes, double least_mw) {
     if (change > least_pu / 2 && changes.is_read(index)) changed.emplace_back(change, index);
   }
   std::ranges::sort(changed, std::greater());
-  changed.resize(std::min(changed.size(), meters_tried_max));
-  std::vector<std::pair<BranchIndex, Step>> steps;
+  std::set<std::string> known;  // Their steps are still in the window.
+  for (const Waiting& waiting : waiting_) {
+    for (const MeterStep& step : waiting.steps) {
+      if (step.time >= window.before.front().first) known.insert(step.branch);
+    }
+  }
+  changed.resize(std::min(changed.size(), meters_tried_max + known.size()));
   for (const auto& entry : changed) {
     const BranchIndex index = entry.second;
-    const Series flows = series_of(window.all, [&](const Tick& tick) {
-      return tick.has(index, branch_flag::unread) ? NAN : tick.p_from_pu[index];
-    });
+    const Series flows = read_flows(window.all, index);
     std::optional<Step> step = find_step(window, flows);
     if (!step) step = find_jolt(window, flows);
-    if (step && step->onset->index <= window.middle && step->onset->first - last_step_ >= same_instant &&
-        std::abs(step->size) >= std::max<double>(least_pu, unrest_share * std::abs(step->before)))
-      steps.emplace_back(index, *step);
+    if (!step || step->onset->index > window.middle ||
+        std::abs(step->size) < std::max<double>(least_pu, unrest_share * std::abs(step->before)) ||
+        known.contains(equipment.name_of(index)))
+      continue;
+    add(step_on(index, changes, *step->onset, std::abs(step->size) * equipment.network.base_mva, least_mw));
   }
-  if (steps.empty()) return;
-  const auto [largest, step] =
-      std::ranges::max(steps, {}, [](const auto& one) { return std::abs(one.second.size); });
-  std::set<BusIndex> ends;
-  for (const auto& [index, other] : steps)
-    ends.insert({equipment.network.branches[index].from, equipment.network.branches[index].to});
-  const std::vector<BusIndex> buses(ends.begin(), ends.end());
-  const bool is_confirmed = changes.witnesses(buses, *step.onset, static_cast<float>(least_pu)).any_signed;
-  last_step_ = step.onset->first;
-  Event& event =
-      waiting_.emplace_back(Event{.kind = Kind::disturbance,
-                                  .began = last_step_,
-                                  .evidence = weigh_evidence(is_confirmed, equipment, window.after, buses),
-                                  .branch = equipment.name_of(largest),
-                                  .mw = std::abs(step.size) * equipment.network.base_mva,
-                                  .buses = equipment.numbers_of(buses)});
+  note_lapses(changes, least_mw);
+}
+
+DisturbanceDetector::MeterStep DisturbanceDetector::step_on(BranchIndex index, const FlowChanges& changes,
+                                                            const Tick& onset, double mw, double least_mw) {
+  const Equipment& equipment = changes.equipment();
+  const grid::Branch& branch = equipment.network.branches[index];
+  const bool is_confirmed = changes
+                                .witnesses({branch.from, branch.to}, onset,
+                                           static_cast<float>(least_mw / equipment.network.base_mva))
+                                .any_signed;
+  return {onset.first,
+          gap_between((&onset)[-1], onset),
+          equipment.name_of(index),
+          equipment.number_of(branch.from),
+          equipment.number_of(branch.to),
+          mw,
+          weigh_evidence(is_confirmed, equipment, changes.window().after, {branch.from, branch.to})};
+}
+
+void DisturbanceDetector::add(MeterStep step) {
+  auto waiting = std::ranges::find_if(
+      waiting_, [&](const Waiting& one) { return abs(one.began - step.time) < same_instant; });
+  if (waiting == waiting_.end()) waiting = waiting_.insert(waiting, {step.time});
+  if (std::ranges::count(waiting->steps, step.branch, &MeterStep::branch) > 0) return;
+  waiting->steps.push_back(std::move(step));
+  waiting->judged = {};
+}
+
+void DisturbanceDetector::note_lapses(const FlowChanges& changes, double least_mw) {
+  const Equipment& equipment = changes.equipment();
+  const StepWindow& window = changes.window();
+  const Tick& onset = *std::ranges::lower_bound(window.all, window.middle, {}, &Tick::index);
+  for (BranchIndex index = 0; index < equipment.branch_count(); ++index) {
+    if (!onset.has(index, branch_flag::doubted) || (&onset - 1)->state_of(index) != branch_flag::closed)
+      continue;
+    Series flows = read_flows(window.before, index);
+    std::erase_if(flows, [](float flow) { return std::isnan(flow); });
+    if (2 * flows.size() < window.before.size()) continue;
+    const auto [least, most] = std::ranges::minmax(flows);
+    const double base_mva = equipment.network.base_mva, before_mw = median(flows) * base_mva;
+    lapses_.try_emplace(
+        equipment.name_of(index),
+        Lapse{step_on(index, changes, onset, std::abs(before_mw), least_mw), before_mw,
+              std::max({least_mw, unrest_share * std::abs(before_mw), 3 * (most - least) * base_mva})});
+  }
+}
+
+// A flow that comes back shows its step. If the doubt lasts, while its meter is heard and one end has no
+// value, it reads no flow: the branch has opened, or all beyond it has been switched off.
+void DisturbanceDetector::follow_lapses(const History& history) {
+  const Equipment& equipment = history.equipment();
+  const Tick& now = history.newest();
+  for (auto& [name, lapse] : std::exchange(lapses_, {})) {
+    MeterStep& step = lapse.step;
+    const std::optional<grid::BranchEnd> end = equipment.find_end(step.from, name);
+    if (!end || now.has(end->branch, branch_flag::open) || now.first - step.time > lapse_max) continue;
+    note_switchings(history, step.time);
+    const grid::Branch& branch = equipment.network.branches[end->branch];
+    Series flows = read_flows(history.aged(now.index - tick_of(step.time) - 1), end->branch);
+    std::erase_if(flows, [](float flow) { return std::isnan(flow); });
+    const bool is_heard = std::ranges::any_of(now.doubted_though_heard, [&](grid::ChannelIndex channel) {
+      return equipment.model->channels[channel].branch == end->branch;
+    });
+    if (flows.size() >= level_ticks) {
+      flows.resize(level_ticks);
+      step.mw = std::abs(median(flows) * equipment.network.base_mva - lapse.before_mw);
+    } else if (!is_heard || now.first - step.time < passing_doubt_max) {
+      lapses_.emplace(name, std::move(lapse));
+      continue;
+    } else if (!now.is_dark(branch.from) && !now.is_dark(branch.to)) {
+      continue;
+    }
+    if (step.mw >= lapse.least_mw) add(std::move(step));
+  }
+}
+
+// Once for each instant, as soon as the estimates can be expected to show them.
+void DisturbanceDetector::note_switchings(const History& history, Instant time) {
+  if (history.newest().first - time < shown_within ||
+      std::ranges::any_of(
+          causes_,
+          [&](const Cause& one) { return one.buses.empty() && abs(one.time - time) < same_instant; }))
+    return;
+  causes_.push_back({time});  // It marks that they have been looked for.
+  std::ranges::move(switchings_since(history, time), std::back_inserter(causes_));
+}
+
+// Whatever is switched moves a flow only by way of the flows between the two. So a cause accounts for a step
+// if the flows have changed enough to carry half of that step to it.
+void DisturbanceDetector::judge(const History& history, Waiting& waiting) {
+  const Equipment& equipment = history.equipment();
+  note_switchings(history, waiting.began);
+  const Instant judged = std::exchange(waiting.judged, history.newest().first);
+  std::map<Instant, Column> changes_pu;
+  const auto rows_of = [&](std::span<const BusNumber> numbers) {
+    std::vector<BusIndex> rows;
+    for (const BusNumber number : numbers) {
+      if (const BusIndex row = equipment.topology.find_bus(number); row >= 0) rows.push_back(row);
+    }
+    return rows;
+  };
+  const auto in_pu = [&](double mw) { return static_cast<float>(mw / equipment.network.base_mva); };
+  std::erase_if(waiting.steps, [&](const MeterStep& step) {
+    const auto is_of_its_time = [&](const Cause& cause) {
+      return abs(cause.time - step.time) < same_instant;
+    };
+    if (std::ranges::none_of(causes_,
+                             [&](const Cause& one) { return is_of_its_time(one) && one.noted > judged; }))
+      return false;
+    std::map<BusIndex, float> wanted_pu;
+    for (const Cause& cause : causes_ | std::views::filter(is_of_its_time)) {
+      for (const BusIndex bus : rows_of(cause.buses)) wanted_pu[bus] += std::fmin(in_pu(cause.mw), INFINITY);
+    }
+    if (!changes_pu.contains(step.time)) changes_pu[step.time] = flow_changes_at(history, step.time);
+    return could_transfer(equipment, changes_pu[step.time], rows_of(std::array{step.from, step.to}),
+                          std::move(wanted_pu), in_pu(step.mw) / 2);
+  });
+}
+
+Event DisturbanceDetector::event_of(const Waiting& waiting) {
+  const MeterStep largest = std::ranges::max(waiting.steps, {}, &MeterStep::mw);
+  Event event{.kind = Kind::disturbance,
+              .began = largest.time,
+              .evidence = largest.evidence,
+              .branch = largest.branch,
+              .mw = largest.mw,
+              .caveats = {.began_earliest = largest.earliest}};
+  std::set<BusNumber> ends;
+  for (const MeterStep& step : waiting.steps) {
+    ends.insert({step.from, step.to});
+    if (step.evidence == Evidence::confirmed || event.evidence == Evidence::unconfirmed)
+      event.evidence = step.evidence;
+  }
+  event.buses.assign(ends.begin(), ends.end());
+  const std::size_t more = waiting.steps.size() - 1;
   event.text =
       fmt::format("The flow on branch {} stepped by {:.0f} MW{}. The readings don't show why.", event.branch,
-                  event.mw, steps.size() > 1 ? fmt::format(", and {} more by less", steps.size() - 1) : "");
+                  event.mw, more > 0 ? fmt::format(", and {} more by less", more) : "");
+  return event;
 }
 
 void DisturbanceDetector::tell_unnamed(const History& history,
                                        const std::function<bool(Instant)>& may_get_a_name,
                                        Bulletin& bulletin) {
-  const Equipment& equipment = history.equipment();
   const Tick& now = history.newest();
-  std::erase_if(waiting_, [&](const Event& step) {
-    if (now.first - step.began < shown_within) return false;
-    const Ticks before =
-        history.aged(History::ticks_max, now.index - tick_of(step.began) + StepWindow::half_gap_ticks);
-    if (before.empty() || !shows_switching(equipment, before.back(), now,
-                                           static_cast<float>(step.mw / equipment.network.base_mva)))
-      unswitched_.push_back(step);
-    return true;
-  });
-  std::erase_if(unswitched_, [&](const Event& step) {
-    if (std::ranges::any_of(named_, [&](Instant time) { return abs(time - step.began) < same_instant; }))
-      return true;
-    if (may_get_a_name(step.began) && now.first - step.began < named_within) return false;
-    tell(step, bulletin);
-    return true;
-  });
-  std::erase_if(named_, [&](Instant time) { return now.first - time > named_within; });
+  follow_lapses(history);
+  for (Waiting& waiting : waiting_) {
+    if (now.first - waiting.began < shown_within) continue;
+    judge(history, waiting);
+    if (waiting.steps.empty() || (may_get_a_name(waiting.began) && now.first - waiting.began < named_within))
+      continue;
+    tell(event_of(waiting), bulletin);
+    waiting.steps.clear();
+  }
+  std::erase_if(waiting_, [](const Waiting& one) { return one.steps.empty(); });
+  std::erase_if(causes_, [&](const Cause& cause) { return now.first - cause.time > named_within; });
   std::erase_if(told_, [&](Told& one) {
     if (now.first - one.last_step < steps_join_within) return false;
     one.event.ended = one.last_step;

@@ -1,5 +1,7 @@
 #include "analytics/flow_changes.hpp"
 
+#include "analytics/transfers.hpp"
+
 namespace meridian::analytics {
 
 FlowChanges::FlowChanges(const Equipment& equipment, const StepWindow& window)
@@ -11,7 +13,9 @@ FlowChanges::FlowChanges(const Equipment& equipment, const StepWindow& window)
       by_place_(places_.net([this](const grid::BranchEnd& end) { return at(end); })) {
   for (BranchIndex index = 0; index < equipment.branch_count(); ++index) {
     const bool was_closed = window.before.front().state_of(index) == branch_flag::closed;
-    if (!is_always(window.after, index, was_closed ? branch_flag::doubted : branch_flag::closed)) continue;
+    if (was_closed ? !is_always(window.after, index, branch_flag::doubted)
+                   : !is_mostly(window.after, index, branch_flag::closed))
+      continue;
     const float carried =
         median(flow_into(std::array{grid::BranchEnd{index}}, was_closed ? window.before : window.after));
     if (!std::isnan(carried)) upset_.emplace_back(std::abs(carried), index);
@@ -19,10 +23,8 @@ FlowChanges::FlowChanges(const Equipment& equipment, const StepWindow& window)
   std::ranges::sort(upset_, std::greater());
 }
 
-// A maximum flow, by shortest augmenting paths. It passes over thin ones, which bounds their number.
 bool FlowChanges::could_make_up_for(const Flows& switched, const std::vector<BusIndex>& buses,
                                     float power_pu) const {
-  constexpr float paths_max = 50;
   const std::vector<grid::Branch>& branches = equipment_.network.branches;
   std::map<BusIndex, float> wanted_pu;
   float total_pu = 0;
@@ -30,42 +32,7 @@ bool FlowChanges::could_make_up_for(const Flows& switched, const std::vector<Bus
     for (const BusIndex bus : {branches[index].from, branches[index].to}) wanted_pu[bus] += carried;
     total_pu += carried;
   }
-  if (total_pu <= power_pu) return false;
-
-  const float least_pu = power_pu / paths_max;
-  Column sent_pu(branches.size());  // Into each from end.
-  const auto sign_of = [](const grid::BranchEnd& end) { return end.end == grid::End::from ? 1.0F : -1.0F; };
-  const auto room_on = [&](const grid::BranchEnd& end) {
-    return std::fmin(std::abs(at(end)), INFINITY) - sign_of(end) * sent_pu[end.branch];
-  };
-  struct Hop {
-    BusIndex bus = 0;
-    float room_pu = INFINITY;  // Of the whole path so far.
-    int previous = -1;
-    grid::BranchEnd end;
-  };
-  while (power_pu > 0) {
-    std::vector<Hop> hops;
-    std::vector<bool> seen(equipment_.bus_count());
-    for (const BusIndex bus : buses) seen[hops.emplace_back(Hop{bus}).bus] = true;
-    int last = 0;
-    for (; last < std::ssize(hops); ++last) {
-      const Hop hop = hops[last];
-      if (wanted_pu.contains(hop.bus) && wanted_pu[hop.bus] > least_pu) break;
-      for (const grid::BranchEnd& end : equipment_.topology.ends_at(hop.bus)) {
-        if (seen[end.far_bus] || room_on(end) <= least_pu) continue;
-        seen[end.far_bus] = true;
-        hops.push_back({end.far_bus, std::min(hop.room_pu, room_on(end)), last, end});
-      }
-    }
-    if (last == std::ssize(hops)) return false;
-    const float more_pu = std::min(hops[last].room_pu, wanted_pu[hops[last].bus]);
-    wanted_pu[hops[last].bus] -= more_pu;
-    power_pu -= more_pu;
-    for (; hops[last].previous >= 0; last = hops[last].previous)
-      sent_pu[hops[last].end.branch] += sign_of(hops[last].end) * more_pu;
-  }
-  return true;
+  return total_pu > power_pu && could_transfer(equipment_, from_, buses, std::move(wanted_pu), power_pu);
 }
 
 float FlowChanges::leap_rad(BusIndex bus, BusIndex other, const Tick& onset) const {
@@ -157,6 +124,11 @@ FlowChanges::Witnesses FlowChanges::witnesses(const std::vector<BusIndex>& buses
 
 bool is_always(Ticks ticks, BranchIndex branch, std::uint8_t state) {
   return std::ranges::all_of(ticks, [&](const Tick& tick) { return tick.state_of(branch) == state; });
+}
+
+bool is_mostly(Ticks ticks, BranchIndex branch, std::uint8_t state) {
+  return 3 * std::ranges::count(ticks, state, [&](const Tick& tick) { return tick.state_of(branch); }) >=
+         2 * std::ssize(ticks);
 }
 
 Series flow_into(std::span<const grid::BranchEnd> ends, Ticks ticks) {

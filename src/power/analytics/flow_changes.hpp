@@ -56,6 +56,8 @@ class FlowChanges {
 };
 
 bool is_always(Ticks ticks, BranchIndex branch, std::uint8_t state);
+// An estimate that lacks some stations can doubt any branch.
+bool is_mostly(Ticks ticks, BranchIndex branch, std::uint8_t state);
 Series flow_into(std::span<const grid::BranchEnd> ends, Ticks ticks);
 
 }  // namespace meridian::analytics

@@ -20,6 +20,10 @@ struct InjectionStep {
   Step step;
 };
 
+bool has_a_machine(const Equipment& equipment, std::span<const BusIndex> place) {
+  return std::ranges::any_of(place, [&](BusIndex bus) -> bool { return equipment.has_generator[bus]; });
+}
+
 // The branches that have closed, or have opened elsewhere. Machines must make up for their flows.
 FlowChanges::Flows interrupted(const FlowChanges& changes, BusIndex place) {
   FlowChanges::Flows flows;
@@ -30,8 +34,7 @@ FlowChanges::Flows interrupted(const FlowChanges& changes, BusIndex place) {
       flows.emplace_back(std::fmax(std::abs(changes.at({index})), 0.0F), index);
   }
   for (const auto& [carried, index] : changes.upset()) {
-    if (changes.window().after.back().state_of(index) == branch_flag::closed)
-      flows.emplace_back(carried, index);
+    if (is_mostly(changes.window().after, index, branch_flag::closed)) flows.emplace_back(carried, index);
   }
   return flows;
 }
@@ -122,10 +125,12 @@ std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep&
   // side.
   const float change_pu =
       std::min(std::abs(found.step.size), std::abs(changes.of_place(found.place.front())));
-  const bool may_answer =
-      std::ranges::any_of(found.place, [&](BusIndex bus) -> bool { return equipment.has_generator[bus]; }) &&
-      (may_rejoin ||
-       changes.could_make_up_for(interrupted(changes, found.place.front()), found.place, change_pu / 2));
+  const bool may_answer = has_a_machine(equipment, found.place) &&
+                          (may_rejoin || changes.could_make_up_for(interrupted(changes, found.place.front()),
+                                                                   found.place, change_pu / 2));
+  // A stopped machine shows by its output. But one that answers can give just as much more as its load draws.
+  const auto has_leapt = [&](BusIndex bus) { return changes.turn_rad(bus, found.step) > leap_turn_rad; };
+  if (may_answer && !is_generation && std::ranges::none_of(found.place, has_leapt)) return std::nullopt;
   const double share_least = may_answer ? whole_share : 0.15;
   const double size_pu = std::abs(found.step.size) +
                          (is_generation ? 1 : -1) * std::max(load_relief_pu(changes, found.place), 0.0);
@@ -151,12 +156,25 @@ std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep&
   return best;
 }
 
-// When a branch with no meter opens, the flow that the model still gives it seems to be made at one end and
-// used at the other.
-bool is_mirrored(const FlowChanges& changes, const InjectionStep& found) {
+// While a branch with no meter is open, the flow that the model still gives it seems to be made at one end
+// and used at the other. A machine at the far end hides a part of that, but the step still has the flow's
+// size.
+bool may_be_unmetered_switching(const FlowChanges& changes, const InjectionStep& found) {
+  constexpr float fits_within = 0.1F, flowing_share = 0.1F, dead_pu = 0.1F;
   return std::ranges::any_of(changes.places().ends_leaving(found.place), [&](const grid::BranchEnd& end) {
-    return !changes.is_read(end.branch) && !changes.has_opened(end.branch) &&
-           changes.of_place(end.far_bus) / found.step.size < -0.8F;
+    if (changes.is_read(end.branch) || changes.has_opened(end.branch)) return false;
+    const bool feeds_a_dead_bus = changes.window().after.back().vm_pu[end.far_bus] < dead_pu;
+    const float mirrored = -changes.of_place(end.far_bus) / found.step.size;
+    if (feeds_a_dead_bus || mirrored > 0.8F) return true;
+    // It would be a rare chance if that left the place with just nothing.
+    if (std::abs(found.step.before / found.step.size + 1) < fits_within / 2) return false;
+    const float before = median(flow_into(std::array{end}, changes.window().before)) / found.step.size,
+                after = median(flow_into(std::array{end}, changes.window().after)) / found.step.size;
+    const bool may_have_opened =
+                   std::abs(after - 1) < fits_within && before > flowing_share && before < after,
+               may_have_closed =
+                   std::abs(before + 1) < fits_within && after < -flowing_share && after > before;
+    return (may_have_opened || may_have_closed) && mirrored > 0.2F;
   });
 }
 
@@ -186,14 +204,17 @@ bool shows_a_loss(const FlowChanges& changes, const InjectionStep& found, BusInd
   if (found.place.size() == 1 && !changes.equipment().has_generator[bus] &&
       std::ranges::all_of(changes.places().ends_leaving(found.place), is_read))
     return true;
+  const auto has_in_it = [&](std::uint8_t state) {
+    return std::ranges::any_of(changes.upset(), [&](const auto& one) {
+      const grid::Branch& branch = changes.equipment().network.branches[one.second];
+      return one.first > std::abs(found.step.size) / 2 &&
+             is_mostly(changes.window().after, one.second, state) &&
+             changes.places().of(branch.from) == found.place.front() && changes.is_in_a_mesh(one.second);
+    });
+  };
+  if (found.place.size() > 1 && has_in_it(branch_flag::closed)) return false;  // It turns its ends too.
   if (const float own = turn_at(bus); !std::isnan(own)) return own > turn_least_rad;
-  if (std::ranges::any_of(changes.upset(), [&](const auto& one) {
-        return one.first > std::abs(found.step.size) / 2 &&
-               changes.places().of(changes.equipment().network.branches[one.second].from) ==
-                   found.place.front() &&
-               changes.is_in_a_mesh(one.second);
-      }))
-    return false;
+  if (has_in_it(branch_flag::doubted) || has_in_it(branch_flag::closed)) return false;
   float least = NAN, most = NAN;
   for (const grid::BranchEnd& end : changes.places().ends_leaving(found.place)) {
     least = std::fmin(least, turn_at(end.far_bus));
@@ -284,13 +305,17 @@ void LossDetector::search(const History& history, const FlowChanges& changes, do
   const double base_mva = equipment.network.base_mva;
   const std::vector<InjectionStep> steps = injection_steps(changes, least_mw / base_mva);
   for (const InjectionStep& found : steps) {
-    if (found.step.onset->index > changes.window().middle || is_mirrored(changes, found)) continue;
+    if (found.step.onset->index > changes.window().middle || may_be_unmetered_switching(changes, found))
+      continue;
     const Instant began = found.step.onset->first;
     const Kind kind = found.step.size < 0 ? Kind::generation_loss : Kind::load_loss;
     const std::vector<BusNumber> buses = equipment.numbers_of(found.place);
-    // The other machines take up a loss at once, each by a smaller step the other way.
+    // The other machines take up a loss at once, each by a smaller step the other way. But one that feeds a
+    // load alone also stops making up for that one's losses in the lines.
+    const float answer_share_max = has_a_machine(equipment, found.place) ? 1 : 1.2F;
     const bool is_answer = std::ranges::any_of(steps, [&](const InjectionStep& other) {
-      return other.step.size / found.step.size < -1 && abs(other.step.onset->first - began) < same_instant;
+      return other.step.size / found.step.size < -answer_share_max &&
+             abs(other.step.onset->first - began) < same_instant;
     });
     const bool is_told = std::ranges::any_of(open_, [&](const Watched& one) {
       const Event& told = one.event;
@@ -319,7 +344,8 @@ void LossDetector::search(const History& history, const FlowChanges& changes, do
         .branch = host != loss->bus ? equipment.name_of(equipment.topology.ends_at(loss->bus)[0].branch) : "",
         .mw = mw,
         .buses = buses,
-        .addenda = {.mw_error = error_of(changes, found, *loss) * base_mva}};
+        .addenda = {.mw_error = error_of(changes, found, *loss) * base_mva},
+        .caveats = {.began_earliest = gap_between(found.step.onset[-1], *found.step.onset)}};
     describe_loss(event);
     // A large oscillation can have edges as sharp as a loss's. So a step back to a recent level has to last.
     const float before_pu = median(rough_injection(equipment, buses, changes.window().before));
@@ -363,9 +389,10 @@ void LossDetector::follow_frequency(const History& history, Bulletin& bulletin) 
   std::erase_if(open_, [](const Watched& one) { return one.event.ended.has_value(); });
 }
 
-bool LossDetector::has_found(Instant began) const {
-  return std::ranges::any_of(open_,
-                             [&](const Watched& one) { return abs(one.event.began - began) < same_instant; });
+bool LossDetector::holds_back(Instant began) const {
+  return std::ranges::any_of(open_, [&](const Watched& one) {
+    return one.event.id.empty() && abs(one.event.began - began) < same_instant;
+  });
 }
 
 bool LossDetector::has_found(Instant began, std::span<const BusNumber> among) const {

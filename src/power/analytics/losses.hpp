@@ -16,7 +16,7 @@ class LossDetector {
   void explain(Instant began, std::vector<BusNumber> buses) {
     explained_.emplace_back(began, std::move(buses));
   }
-  [[nodiscard]] bool has_found(Instant began) const;  // It may have yet to tell it.
+  [[nodiscard]] bool holds_back(Instant began) const;  // One that may be an oscillation's edge.
   [[nodiscard]] bool has_found(Instant began, std::span<const BusNumber> among) const;
 
  private:

@@ -13,6 +13,7 @@ using Eigen::MatrixXd;
 using Eigen::VectorXd;
 
 constexpr Index order_max = 20;
+constexpr Index removal_columns = 8;  // The mode, its drift, a straight line, and the wave beside.
 
 auto view_of(const Samples& samples) {
   return Eigen::Map<const Eigen::ArrayXf>(samples.data(), std::ssize(samples));
@@ -94,6 +95,35 @@ ModeFit fit_modes(const std::vector<Samples>& signals, double samples_per_second
                          envelope.norm() / root_count / std::numbers::sqrt2});
   }
   return fit;
+}
+
+ModeRemover::ModeRemover(const Mode& mode, double beside_hz, std::ptrdiff_t count,
+                         double samples_per_second) {
+  const double rad = 2 * std::numbers::pi / samples_per_second;
+  const std::complex<double> rate = std::complex(-mode.damping, 1.0) * rad * mode.hz;
+  MatrixXd waves(count, removal_columns);
+  for (Index at = 0; at < count; ++at) {
+    const double offset = static_cast<double>(2 * at - count) / 2, ramp = offset / static_cast<double>(count);
+    const std::complex<double> wave = std::exp(rate * offset),
+                               beside = std::polar(1.0, rad * beside_hz * offset);
+    waves.row(at) << wave.real(), wave.imag(), ramp * wave.real(), ramp * wave.imag(), 1, ramp, beside.real(),
+        beside.imag();
+  }
+  MatrixXd normal = waves.transpose() * waves;
+  normal.diagonal().array() += 1e-7;
+  const MatrixXd solver = normal.ldlt().solve(MatrixXd(waves.transpose()));
+  waves_.assign(waves.data(), waves.data() + waves.size());
+  solver_.assign(solver.data(), solver.data() + solver.size());
+}
+
+double ModeRemover::take_from(std::span<float> signal) const {
+  const Index count = std::ssize(signal);
+  const Eigen::Map<const MatrixXd> waves(waves_.data(), count, removal_columns),
+      solver(solver_.data(), removal_columns, count);
+  Eigen::Map<Eigen::VectorXf> values(signal.data(), count);
+  const VectorXd whole = values.cast<double>(), weights = solver * whole;
+  values = (whole - waves.leftCols(removal_columns - 2) * weights.head(removal_columns - 2)).cast<float>();
+  return (whole - waves * weights).squaredNorm();
 }
 
 }  // namespace meridian::analytics

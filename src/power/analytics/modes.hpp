@@ -32,4 +32,17 @@ struct ModeFit {
 // By the matrix pencil. The signals are of one length, of at least 30 samples.
 ModeFit fit_modes(const std::vector<Samples>& signals, double samples_per_second);
 
+// Takes a mode out of a signal, though its size or frequency be a little off. A wave at `beside_hz` is fitted
+// with it and left in, since a near one would otherwise partly go too. With 0, there is none.
+class ModeRemover {
+ public:
+  ModeRemover(const Mode& mode, double beside_hz, std::ptrdiff_t count, double samples_per_second);
+
+  // The result is the sum of the squares that neither accounts for.
+  double take_from(std::span<float> signal) const;
+
+ private:
+  std::vector<double> waves_, solver_;  // Matrices with a row for each sample, and with a column for each.
+};
+
 }  // namespace meridian::analytics

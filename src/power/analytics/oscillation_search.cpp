@@ -317,6 +317,63 @@ std::vector<Oscillation> find_steady(const History& history, const Flows& flows,
   return found;
 }
 
+// A steady tone that a much larger swing covers with its skirts. It shows once that one is taken out.
+std::optional<Oscillation> find_covered(const History& history, const Flows& flows, const Oscillation& large,
+                                        std::ptrdiff_t onset, double amplitude_least_pu,
+                                        bool may_begin_later) {
+  constexpr double reach_hz = 8 * bin_hz, step_hz = bin_hz / 8;
+  constexpr std::size_t rows_tried = 3;
+  const std::ptrdiff_t count = sample_count - onset;
+  const Mode mode{large.hz, large.damping};
+  const auto since_onset = [&](std::size_t row) {
+    return Samples(flows.signals[row].begin() + onset, flows.signals[row].end());
+  };
+  const ModeRemover alone(mode, 0, count, samples_per_second);
+  std::vector<std::pair<double, std::size_t>> rests;
+  for (std::size_t row = 0; row < flows.signals.size(); ++row) {
+    Samples signal = since_onset(row);
+    const double squares = alone.take_from(signal);
+    if (std::sqrt(squares / static_cast<double>(count)) > amplitude_least_pu / 2)
+      rests.emplace_back(squares, row);
+  }
+  std::ranges::sort(rests, std::greater());
+  rests.resize(std::min(rests.size(), rows_tried));
+
+  // Under a whole beat of the two, they are one swing that grows or fades.
+  const double apart_least_hz =
+      std::max(one_oscillation_within_hz + step_hz, samples_per_second / static_cast<double>(count));
+  struct Best {
+    double squares = INFINITY, hz = 0;
+    Samples rest;
+  };
+  std::vector<Best> bests(rests.size());
+  for (int step = -static_cast<int>(reach_hz / step_hz); !rests.empty() && step * step_hz <= reach_hz;
+       ++step) {
+    const double hz = large.hz + step * step_hz;
+    if (hz < lowest_hz || std::abs(step * step_hz) < apart_least_hz / 2) continue;
+    const ModeRemover remover(mode, hz, count, samples_per_second);
+    for (std::size_t at = 0; at < rests.size(); ++at) {
+      Samples signal = since_onset(rests[at].second);
+      if (const double squares = remover.take_from(signal); squares < bests[at].squares)
+        bests[at] = {squares, hz, std::move(signal)};
+    }
+  }
+  for (std::size_t at = 0; at < rests.size(); ++at) {
+    if (std::abs(bests[at].hz - large.hz) < apart_least_hz || bests[at].rest.empty()) continue;
+    const auto tone = find_steady_tone(bests[at].rest, samples_per_second, bests[at].hz, step_hz);
+    if (!tone || tone->mode.hz > traced_highest_hz) continue;
+    // One that began later has been fitted wrongly.
+    if (tone->onset > tick_rate.per_second / 2)
+      return may_begin_later
+                 ? find_covered(history, flows, large, onset + tone->onset, amplitude_least_pu, false)
+                 : std::nullopt;
+    Oscillation one = as_oscillation(history, flows, rests[at].second, tone->mode, onset);
+    one.is_steady = true;
+    if (one.amplitude_pu >= amplitude_least_pu && !flows.is_echo(rests[at].second, one.hz)) return one;
+  }
+  return std::nullopt;
+}
+
 void correct_if_fast(const History& history, Oscillation& one) {
   one.seeming_hz = one.hz;
   const auto fast = find_fast_swing(history, one.branch, one.is_reactive, one.hz,
@@ -343,6 +400,16 @@ std::vector<Oscillation> find_oscillations(const History& history, double amplit
     if (std::abs(kept.damping - steady.damping) > 0.01 && steady.amplitude_pu > kept.last_amplitude_pu / 2)
       kept = steady;
     kept.is_steady = std::abs(kept.damping - steady.damping) <= 0.01;
+  }
+  const auto large = std::ranges::max_element(found, {}, &Oscillation::last_amplitude_pu);
+  if (large != found.end() && large->last_amplitude_pu > 2 * amplitude_least_pu) {
+    const std::ptrdiff_t onset = sample_count - 1 - (history.newest().index - large->ticks.front().index);
+    const std::optional<Oscillation> covered =
+        find_covered(history, flows, *large, onset, amplitude_least_pu, true);
+    if (covered && std::ranges::none_of(found, [&](const Oscillation& one) {
+          return std::abs(one.hz - covered->hz) < one_oscillation_within_hz;
+        }))
+      found.push_back(*covered);
   }
   for (Oscillation& one : found) correct_if_fast(history, one);
   return found;

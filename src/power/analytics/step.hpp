@@ -26,12 +26,22 @@ struct StepWindow {
 
 constexpr Duration same_instant = 600ms;  // For two steps to have one cause.
 
+// A line is also doubted when a load beyond it leaps, but only for 2 s, and a little more among slow
+// stations.
+constexpr Duration passing_doubt_max = 3s;
+
 // A sudden change from one steady level to another, well clear of the noise.
 struct Step {
   float before = 0, size = 0;
   const Tick* onset = nullptr;  // The first that isn't at the old level.
   const Tick* seen = onset;     // The first that is at the new one. Those between have no value.
 };
+
+// The earlier's time, if what the later one first shows can have begun well before it.
+inline std::optional<Instant> gap_between(const Tick& earlier, const Tick& later) {
+  return later.index - earlier.index > StepWindow::half_gap_ticks ? std::optional(earlier.first)
+                                                                  : std::nullopt;
+}
 
 // `series` is of `window.all`. Nothing for a swing, a ramp or noise.
 std::optional<Step> find_step(const StepWindow& window, const Series& series);

@@ -9,9 +9,6 @@ constexpr Slot open_ticks_least = 4;
 constexpr float carrying_pu = 0.05F;  // A signed meter on an idle line reads the same, open or closed.
 constexpr float loaded_pu = 0.3F;
 constexpr float transfer_within = 0.2F;  // Loads and machines at its ends give way a little.
-// A line is also doubted when a load beyond it leaps, but only for 2 s, and a little more among slow
-// stations.
-constexpr Duration passing_doubt_max = 3s;
 
 int count_ends_near(const Equipment& equipment, BranchIndex index, const auto& counts) {
   const grid::Branch& branch = equipment.network.branches[index];
@@ -78,6 +75,15 @@ Duration time_heard(const Equipment& equipment, const Tick& tick, BranchIndex in
   return least.value_or(Duration{});
 }
 
+// The estimates have a branch closed while its meter is unheard, and say nothing while they are skipped. So
+// if that went on for a while before the last of these ticks, it may have opened at any time since.
+std::optional<Instant> unseen_since(Ticks ticks, BranchIndex index) {
+  const Ticks before = ticks.first(ticks.size() - 1);
+  const auto read = std::find_if(before.rbegin(), before.rend(),
+                                 [&](const Tick& tick) { return !tick.has(index, branch_flag::unread); });
+  return gap_between(read != before.rend() ? *read : before.back(), ticks.back());
+}
+
 // When the branch's ends seemed to begin sending that much over it, if they did.
 const Tick* onset_of_transfer(const FlowChanges& changes, const grid::Branch& branch, float sent_pu) {
   const Places& places = changes.places();
@@ -141,14 +147,14 @@ void TripDetector::on_tick(const History& history, const SwitchingWord& word, Bu
   const Ticks since = history.aged(open_ticks_least - 1);
   const Ticks earlier = history.aged(History::whole_ticks_max - 1, open_ticks_least);
   for (BranchIndex index = 0; !earlier.empty() && index < equipment.branch_count(); ++index) {
-    if (!is_always(since, index, branch_flag::open) || earlier.back().state_of(index) == branch_flag::open)
-      continue;
     const grid::Branch& branch = equipment.network.branches[index];
+    if (!is_always(since, index, branch_flag::open) || !branch.in_service) continue;
     const auto last_closed = std::find_if(earlier.rbegin(), earlier.rend(), [&](const Tick& tick) {
       return tick.state_of(index) == branch_flag::closed;
     });
+    if (last_closed == earlier.rend()) continue;
     const std::string name = equipment.name_of(index);
-    if (last_closed == earlier.rend() || open_.contains(name) || !can_trip(equipment, word, index)) continue;
+    if (open_.contains(name) || !can_trip(equipment, word, index)) continue;
     const float carried = std::abs(median(series_of(
         {earlier.begin(), last_closed.base()}, [&](const Tick& tick) { return tick.p_from_pu[index]; })));
     // Where the readings can't tell, the estimate takes SCADA's word.
@@ -156,13 +162,14 @@ void TripDetector::on_tick(const History& history, const SwitchingWord& word, Bu
                                                     last_closed.base()->has(index, branch_flag::doubted));
     if (!is_shown && word.is_reported_open(index)) continue;
     const bool is_confirmed = newest.has(index, branch_flag::signed_open) && carried > carrying_pu;
-    open_[name] =
-        trip_of(equipment, *last_closed, index,
-                {.began = last_closed.base()->first,
-                 .evidence = weigh_evidence(is_confirmed, equipment, since, {branch.from, branch.to}),
-                 .mw = carried * equipment.network.base_mva,
-                 .buses = equipment.numbers_of(std::array{branch.from, branch.to})},
-                "opened");
+    open_[name] = trip_of(
+        equipment, *last_closed, index,
+        {.began = last_closed.base()->first,
+         .evidence = weigh_evidence(is_confirmed, equipment, since, {branch.from, branch.to}),
+         .mw = carried * equipment.network.base_mva,
+         .buses = equipment.numbers_of(std::array{branch.from, branch.to}),
+         .caveats = {.began_earliest = unseen_since({earlier.begin(), last_closed.base() + 1}, index)}},
+        "opened");
   }
   follow_suspects(history, word);
 }
@@ -239,16 +246,17 @@ void TripDetector::search_doubted(const FlowChanges& changes, const SwitchingWor
       continue;
     const FlowChanges::Witnesses witnesses = changes.witnesses(buses, onset, carried / 4);
     // If an injection has changed as much, a plant or a load was lost, unless a machine only answers.
-    const bool is_near_a_loss = has_parted(changes, index, onset)
-                                    ? losses.has_found(onset.first, near)
-                                    : std::ranges::any_of(equipment.around(buses, 2), [&](BusIndex bus) {
-                                        return std::abs(changes.of_place(bus)) > entry.first / 2;
-                                      });
+    const bool is_near_a_loss = losses.has_found(onset.first, near) ||
+                                (!has_parted(changes, index, onset) &&
+                                 std::ranges::any_of(equipment.around(buses, 2), [&](BusIndex bus) {
+                                   return std::abs(changes.of_place(bus)) > entry.first / 2;
+                                 }));
     Trip trip = trip_of(equipment, window.before.back(), index,
                         {.began = onset.first,
                          .evidence = weigh_evidence(witnesses.any_signed, equipment, window.after, buses),
                          .mw = carried * equipment.network.base_mva,
-                         .buses = equipment.numbers_of(buses)},
+                         .buses = equipment.numbers_of(buses),
+                         .caveats = {.began_earliest = unseen_since({window.all.data(), &onset + 1}, index)}},
                         equipment.network.equipment ? "or a branch or bus coupler near it opened"
                                                     : "or a branch near it opened");
     if (witnesses.any && !is_near_a_loss) {

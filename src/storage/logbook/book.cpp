@@ -66,7 +66,8 @@ void Book::erase(std::uint64_t place) {
 // Forged readings can raise any number of events, but none that is precious.
 void Book::make_room() {
   for (auto next = entries_.begin(); next != entries_.end() && bytes_ > bytes_max_ / 10 * 9;) {
-    if (const auto& [place, entry] = *next++; entry.topic == Topic::duty) erase(place);
+    const auto& [place, entry] = *next++;
+    if (entry.topic == Topic::duty || entry.topic == Topic::darkness) erase(place);
   }
   if (bytes_ <= bytes_max_ / 100 * 99) return;
   std::vector<std::tuple<bool, Instant, std::uint64_t>> order;

@@ -83,7 +83,7 @@ void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
                        : role == Role::gateway && (topic == Topic::event || topic == Topic::watch ||
                                                    topic == Topic::partial_watch || topic == Topic::pulse ||
                                                    topic == Topic::provisional || topic == Topic::dropped ||
-                                                   topic == Topic::incident);
+                                                   topic == Topic::incident || topic == Topic::darkness);
   if (!may || put.entry.bytes() > Entry::bytes_max)
     throw Malformed("a {} may not write that in the logbook", to_string(role));
   if (topic == Topic::reports) {

@@ -23,6 +23,7 @@ enum class Topic : std::uint8_t {
   pulse,          // The watcher's sign of life.
   provisional,    // An event that no saved head had when it was told. With no body, it is over and done with.
   partial_watch,  // As `watch`, but with the blind spots that its body has.
+  darkness,       // The buses that had no value at some time in a span. These are the first to be dropped.
 };
 
 struct Entry {

@@ -34,8 +34,9 @@ void EventBoard::answer_all() {
     const bool is_watched = alarms::is_being_watched(mirror_, now_);
     const std::optional<Instant> watched = alarms::watched_until(mirror_);
     // The board doesn't wait for the next note, but says how far the last one reached.
-    alarms::Found found = alarms::find_events(mirror_, {.span = {now_ - board_span}, .with_withdrawn = true},
-                                              is_watched ? *watched - alarms::judged_after : now_);
+    alarms::Found found = alarms::find_events(
+        mirror_, {.span = {now_ - board_span}, .with_withdrawn = true, .with_past_darkness = false},
+        is_watched ? *watched - alarms::judged_after : now_);
     // Open ones come first, the gravest of them first. Then come alarms that have ended unacknowledged, and
     // otherwise the newest.
     std::ranges::stable_sort(found.events, std::greater(), [this](const alarms::Event& event) {

@@ -1,6 +1,7 @@
 """Events are told as they happened. Forged, dead and dark buses raise none, and keep none open."""
 
 import json
+import shutil
 import time
 from dataclasses import replace
 
@@ -214,3 +215,18 @@ def test_a_trip_hides_no_loss_of_a_load_that_has_no_machine(lab):
     after = tripped(grid, (1, 3), loads={2: 350, 3: 400})
     told = told_of(lab, grid, [grid.snapshot()] * 150 + [after.snapshot()] * 200, "load loss")
     promise([one["bus"] for one in told] == ["2"], texts(told))
+
+
+def test_a_small_forced_oscillation_is_told_beside_a_larger_swing(lab):
+    grid = ring(signed=(1, 5))
+
+    def is_told(swing_degrees):
+        snapshots = [replace(grid, plants={1: 1.03, 5: polar(1.03, polar(swing_degrees, 3 * frame).imag)},
+                             loads=grid.loads | {3: 60 + 9j + polar(30, 3.3 * frame).imag}).snapshot()
+                     for frame in range(2700)]
+        told = told_of(lab, grid, [grid.snapshot()] * 300 + snapshots, "oscillation")
+        shutil.rmtree(lab.folder / "out")
+        return any(abs(float(one["hz"]) - 0.55) < 0.01 for one in told)
+
+    assert is_told(0)
+    promise(is_told(8), "31 MW at 0.55 Hz go untold beside 240 MW at 0.5 Hz")

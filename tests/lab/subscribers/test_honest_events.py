@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 from asking import await_watching, running
-from circuit import LINE, Circuit, estimate, polar, tripped
+from circuit import LINE, Circuit, chain, estimate, polar, tripped
 from harness import read_rows, wait_for
 from http_client import Api
 from lab import promise, time_of
@@ -92,6 +92,30 @@ def test_a_plant_that_starts_at_full_output_is_a_disturbance(lab):
 def test_a_slow_site_says_what_it_cannot_watch(lab):
     site = running(lab, rate=5)
     await_watching(site)
-    [spot] = wait_for(lambda: json.load(Api(site).open("events")).get("blind_spots"), "a blind spot")
+    [spot] = wait_for(lambda: [one for one in json.load(Api(site).open("events")).get("blind_spots", [])
+                               if "line trip" not in one["kinds"]], "a blind spot")
     assert "load loss" in spot["kinds"] and "limit" not in spot["kinds"] and "to" not in spot
     assert spot["text"] in site.run("events").stderr
+
+
+def test_a_dark_bus_is_a_blind_spot(lab):
+    site = running(lab, chain(4), apart=[3, 4])
+    await_watching(site)
+    site.meters[3].silent = site.meters[4].silent = True
+
+    def dark_now():
+        spots = json.load(Api(site).open("events")).get("blind_spots", [])
+        return [one for one in spots if "to" not in one and "line trip" in one["kinds"] and 4 in one["buses"]]
+
+    wait_for(dark_now, "a blind spot")
+    assert "no value was known" in site.run("events", check=False).stderr
+    site.meters[3].silent = site.meters[4].silent = False
+    wait_for(lambda: not dark_now(), "it to end")
+
+
+def test_a_load_that_is_switched_off_at_the_end_of_a_line_is_no_trip(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (2, 3), (1, 3), (3, 4)], LINE),
+                   {2: 80 + 9j, 3: 60 + 9j, 4: 70 + 9j}, {1: 1.02}, {1: [2, 3], 2: [1, 3], 3: [1, 2, 4]})
+    off = replace(grid, loads=grid.loads | {4: 0j})
+    [told] = told_of(lab, grid, [grid.snapshot()] * 300 + [off.snapshot()] * 600)
+    assert (told["kind"], told["bus"]) == ("load loss", "4")

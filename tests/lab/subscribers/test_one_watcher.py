@@ -48,6 +48,30 @@ def test_an_alarm_is_provisional_until_the_stores_are_back(lab):
              == [(told["id"], False)], "the stores to have it")
 
 
+def test_an_alarm_outlasts_every_gateway_while_the_stores_are_down(lab):
+    site = running(lab, chain(3))
+    await_watching(site)
+    set_limits(site, LOW)
+    following(site.feed, 2)
+    site.kill(*site.role("store"))
+    site.become(sagged(chain(3)))
+
+    def alarms():
+        return [one["id"] for one in json.load(Api(site).open("events")).get("events", [])
+                if one.get("limit") == "Low"]
+
+    [told] = wait_for(alarms, "the alarm")
+    wait_for((file := site.data_folder("gateway-1") / "logbook").exists, "the gateway to keep it")
+    site.kill(*site.role("gateway"))
+    site.become(chain(3))
+    site.start(*site.role("gateway"))
+    wait_for(lambda: told in alarms(), "the alarm, with no store")
+    site.start(*site.role("store"))
+    wait_for(lambda: not file.exists(), "the stores to take it")
+    wait_for(lambda: [(one["id"], "ended" in one) for one in events(site, limit="Low")] == [(told, True)],
+             "one alarm that has ended")
+
+
 def test_a_trip_has_one_id_though_a_gateway_misses_it_while_the_stores_are_frozen(lab):
     grid = Circuit(dict.fromkeys([(1, 2), (1, 3), (2, 3)], LINE), {2: 150 + 9j, 3: 30 + 3j}, {1: 1.03})
     site = running(lab, grid, rate=30, wait_ms=80, deadline_ms=250)
