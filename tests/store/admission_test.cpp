@@ -223,11 +223,13 @@ TEST(Admission, ManyStationsOfOneConcentratorShareOneAllowance) {
   const Instant now = world::World::beginning;
   std::size_t opened = 0;
   for (StationId id = 1; id < 100; ++id) {
-    while (admission.charge_for_opening(now, *admission.find_route(concentrators[0], id)) == Outcome::saved)
+    while (admission.charge_for_opening(now, *admission.find_route(concentrators[0], id),
+                                        {static_cast<archive::Window>(opened), id}) == Outcome::saved)
       ++opened;
   }
   EXPECT_EQ(opened, 90 * 4'000'000 / (32U << 10));
-  EXPECT_EQ(admission.charge_for_opening(now, *admission.find_route(concentrators[1], 99)), Outcome::saved);
+  EXPECT_EQ(admission.charge_for_opening(now, *admission.find_route(concentrators[1], 99), {0, 99}),
+            Outcome::saved);
   const SampleFrame live = SampleStation(*site, 3).frame(site->settings.rate.nearest(now));
   EXPECT_EQ(admission.check_new_frame(now, *admission.find_route(concentrators[0], 3), live.record(),
                                       {live.tag, live.configuration}, nullptr, true),

@@ -24,6 +24,8 @@ constexpr double concentrator_bytes_per_second = 4e6;
 constexpr Duration concentrator_saves_for = 90s;
 constexpr std::size_t item_cost_bytes = 32;  // Even an empty frame takes memory and a place in the log.
 constexpr std::size_t opening_cost_bytes = 32 << 10;
+constexpr double share_for_first_openings = 0.1;  // Of a route's credit: what a few of its offers earn.
+constexpr std::size_t opened_spans_max = 256;
 
 constexpr std::size_t versions_max = 2;  // Of each frame, from each concentrator, under each kind of doubt.
 
@@ -176,11 +178,11 @@ void Credit::earn(Instant now, double bytes_per_second, Duration saved_for) {
   bytes = std::min(bytes + bytes_per_second * to_seconds(passed), bytes_per_second * to_seconds(saved_for));
 }
 
-bool Admission::charge(Instant now, Route& route, std::size_t bytes) {
+bool Admission::charge(Instant now, Route& route, std::size_t bytes, double share_left) {
   const auto cost = static_cast<double>(bytes);
-  route.credit.earn(now, static_cast<double>(route_bytes_per_slot * site_->settings.rate.per_second),
-                    route_saves_for);
-  if (route.credit.bytes < cost) return false;
+  const auto bytes_per_second = static_cast<double>(route_bytes_per_slot * site_->settings.rate.per_second);
+  route.credit.earn(now, bytes_per_second, route_saves_for);
+  if (route.credit.bytes < cost + share_left * bytes_per_second * to_seconds(route_saves_for)) return false;
   Sender& sender = senders_[route.concentrator];
   sender.credit.earn(now, concentrator_bytes_per_second, concentrator_saves_for);
   if (sender.credit.bytes < cost) {
@@ -196,8 +198,13 @@ bool Admission::charge(Instant now, Route& route, std::size_t bytes) {
   return true;
 }
 
-Outcome Admission::charge_for_opening(Instant now, Route& route) {
-  return charge(now, route, opening_cost_bytes) ? Outcome::saved : Outcome::try_later;
+Outcome Admission::charge_for_opening(Instant now, Route& route, archive::BlockKey key) {
+  archive::WindowSet& opened = route.opened.at(archive::holds_sightings(key.stream) ? 1 : 0);
+  if (!charge(now, route, opening_cost_bytes, opened.contains(key.window) ? share_for_first_openings : 0))
+    return Outcome::try_later;
+  if (opened.spans().size() >= opened_spans_max) opened = {};
+  opened.add({key.window, key.window + 1});
+  return Outcome::saved;
 }
 
 Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameRecord& record,

@@ -7,6 +7,7 @@
 
 #include "archive/block.hpp"
 #include "archive/deadline.hpp"
+#include "archive/window_set.hpp"
 #include "archive/writer/replicator.hpp"
 #include "frames/proof.hpp"
 #include "store/write/former_routes.hpp"
@@ -49,6 +50,7 @@ class Admission {
     Credit unproved;                           // For a signed station's frames that fail their check.
     archive::Configuration configuration;      // The last one sent; null bytes if none.
     std::vector<archive::Configuration> kept;  // The latest last.
+    std::array<archive::WindowSet, 2> opened;  // Lately, for frames and for sightings.
 
     void configure(ByteView sent);  // As in a StationConfiguration.
   };
@@ -57,8 +59,9 @@ class Admission {
 
   // Each of these returns `saved` if it has no objection.
   [[nodiscard]] archive::Outcome check_time(Instant now, Slot slot) const;
-  // Before a block of the past is opened.
-  archive::Outcome charge_for_opening(Instant now, Route& route);
+  // Before a block of the past is opened. While the credit is short, those that have had a turn wait for
+  // those that haven't. Otherwise further copies of saved frames could hold up frames that no store has.
+  archive::Outcome charge_for_opening(Instant now, Route& route, archive::BlockKey key);
   // For a frame that `block` lacks. `live` is false for backfill.
   archive::Outcome check_new_frame(Instant now, Route& route, const wire::FrameRecord& record,
                                    const archive::Configuration& configuration, const archive::Block* block,
@@ -73,7 +76,8 @@ class Admission {
   };
 
   void lay_routes();
-  bool charge(Instant now, Route& route, std::size_t bytes);
+  // The route must have a share of its greatest credit left over.
+  bool charge(Instant now, Route& route, std::size_t bytes, double share_left = 0);
   bool passes_spot_check(Instant now, Route& route, const wire::FrameRecord& record,
                          const archive::Configuration& configuration, std::size_t cost);
   bool may_check_signature(Instant now, NodeId concentrator);

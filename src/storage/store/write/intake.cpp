@@ -266,7 +266,7 @@ std::set<BlockKey> Intake::pay_for_blocks(Instant now, LateParcel& late, std::se
     Admission::Route* route = admission_.find_route(static_cast<NodeId>(late.from.id), frame.record.station);
     const bool fits = windows.size() < loaded_windows_max || windows.contains(key.window);
     frame.outcome =
-        route != nullptr && fits ? admission_.charge_for_opening(now, *route) : Outcome::try_later;
+        route != nullptr && fits ? admission_.charge_for_opening(now, *route, key) : Outcome::try_later;
     if (frame.outcome != Outcome::saved) continue;
     keys.insert(key);
     in_job.insert(key);
