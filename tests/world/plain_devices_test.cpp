@@ -323,5 +323,73 @@ TEST(PlainDevices, NoneIsUnreadWhileItsReaderRuns) {
   }
 }
 
+// Stand-ins would take a device that serves only its newest client from each other, and so lose frames.
+TEST(PlainDevices, ACutOfAllConcentratorsAtOnceMovesNoDevice) {
+  for (const std::uint64_t seed : seeds_to_try()) {
+    PlainSite site(seed, 1);
+    Cluster& cluster = site.cluster;
+    SimulatedDevice& device = site.devices.at("lone");
+    device.clients_max = 1;
+    device.serves_newest = true;
+    ASSERT_TRUE(cluster.await_ready(20s));
+    if (seed % 2 == 0) cluster.with(Role::concentrator).front()->kill();  // Its reader is then a stand-in.
+    site.world.run_for(10s);
+    for (int cut = 0; cut < 5; ++cut) {
+      const std::size_t connections = device.connections;
+      const bool is_one_way = site.random.chance(0.7);
+      for (const SimulatedHost* concentrator : cluster.with(Role::concentrator)) {
+        for (const SimulatedHost* node : cluster.nodes()) {
+          site.world.cut(*concentrator, *node);
+          if (!is_one_way) site.world.cut(*node, *concentrator);
+        }
+      }
+      site.world.run_for(site.random.between(1s, 6s));
+      EXPECT_EQ(device.connections, connections) << "seed " << seed << ", cut " << cut;
+      site.world.mend_all();
+      site.world.run_for(site.random.between(5s, 6s));
+      EXPECT_EQ(device.connections, connections) << "seed " << seed << ", the end of cut " << cut;
+    }
+  }
+}
+
+// A held frame goes again under its configuration, and again after a restart. The stores open only so many
+// blocks of the past a second, and those copies must not use that up.
+TEST(PlainDevices, NoFrameThatTheArchiveLacksWaitsForCopiesOfOthers) {
+  constexpr int frame_count = 65;  // The stores allow 51 at once, and then 2.6 a second.
+  for (const std::uint64_t seed : seeds_to_try()) {
+    PlainSite site(seed, 1);
+    Cluster& cluster = site.cluster;
+    SimulatedDevice& device = site.devices.at("pusher");
+    SimulatedHost& reader = *cluster.with(Role::concentrator)[3];
+    ASSERT_TRUE(cluster.await_ready(20s));
+    for (const int other : {2, 4}) cluster.with(Role::concentrator)[other]->kill();
+    // Stand-ins would bring allowances of their own, unless the stores are so slow that all get every frame.
+    for (const int other : {1, 2}) cluster.with(Role::store)[other]->kill();
+    site.world.run_for(10s);
+    device.describes = false;
+    device.announces_until = site.world.now() + 300ms;
+    site.world.run_for(1s);
+    const Slot until = cluster.present() - archive::window_slots;
+    for (int back = 1; back <= frame_count; ++back) device.send_frame(until - back * archive::window_slots);
+    const Instant sent_at = site.world.now();
+    site.world.after(site.random.between(1500ms, 4s), [&device] {
+      device.describes = true;
+      device.describe();
+    });
+    site.world.run_for(site.random.between(1500ms, 5s));
+    site.end_process(reader);
+    site.world.run_for(site.random.between(0s, 2s));
+    reader.start();
+    site.world.run_for(sent_at + 12s - site.world.now());
+    int archived = 0;
+    cluster.reader().read_frames({until - frame_count * archive::window_slots, until}, {},
+                                 [&](std::span<const archive::Block> blocks) {
+                                   for (const archive::Block& block : blocks)
+                                     archived += block.key().stream == 5 && block.slot_at(0) < until ? 1 : 0;
+                                 });
+    EXPECT_EQ(archived, frame_count) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace meridian::world

@@ -29,10 +29,23 @@ void DeviceFailover::on_stations(NodeId concentrator, const wire::FeedStations& 
 void DeviceFailover::forget(NodeId concentrator) {
   changed_ |= delivered_.erase(concentrator) > 0;
   told_.erase(concentrator);
+  untold_.erase(concentrator);
 }
 
-std::vector<std::pair<NodeId, wire::FeedStandIn>> DeviceFailover::take_changes() {
-  if (!std::exchange(changed_, false) || devices_.empty()) return {};
+std::vector<std::pair<NodeId, wire::FeedStandIn>> DeviceFailover::take_changes(
+    const std::function<bool(NodeId)>& may_tell) {
+  if (std::exchange(changed_, false)) plan();
+  std::vector<std::pair<NodeId, wire::FeedStandIn>> changes;
+  for (const auto& [concentrator, stations] : untold_) {
+    if (may_tell(concentrator)) changes.push_back({concentrator, {told_[concentrator] = stations}});
+  }
+  for (const auto& [concentrator, stand_in] : changes) untold_.erase(concentrator);
+  return changes;
+}
+
+void DeviceFailover::plan() {
+  untold_.clear();
+  if (devices_.empty()) return;
   std::map<NodeId, std::vector<StationId>> wanted;
   for (const Device& device : devices_) {
     const auto delivers = [&](NodeId concentrator) {
@@ -53,14 +66,11 @@ std::vector<std::pair<NodeId, wire::FeedStandIn>> DeviceFailover::take_changes()
       better += delivers(concentrator) ? 1 : 0;
     }
   }
-  std::vector<std::pair<NodeId, wire::FeedStandIn>> changes;
   for (const auto& [concentrator, delivered] : delivered_) {
-    const auto [told, is_new] = told_.try_emplace(concentrator);
-    if (!is_new && told->second == wanted[concentrator]) continue;
-    told->second = wanted[concentrator];
-    changes.push_back({concentrator, {told->second}});
+    const auto told = told_.find(concentrator);
+    if (told == told_.end() || told->second != wanted[concentrator])
+      untold_[concentrator] = std::move(wanted[concentrator]);
   }
-  return changes;
 }
 
 }  // namespace meridian::frames

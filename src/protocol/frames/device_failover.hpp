@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "site/site.hpp"
@@ -16,8 +17,10 @@ class DeviceFailover {
   // Its link has come up or gone down, or it has fallen silent. Pass its stations again when it is heard.
   void forget(NodeId concentrator);
 
-  // The messages to send now. Costs nothing unless something has changed.
-  std::vector<std::pair<NodeId, wire::FeedStandIn>> take_changes();
+  // The messages to send now. Those for a concentrator that `may_tell` rules out wait for a later call. Costs
+  // nothing unless something has changed.
+  std::vector<std::pair<NodeId, wire::FeedStandIn>> take_changes(const std::function<bool(NodeId)>& may_tell =
+                                                                     [](NodeId) { return true; });
 
  private:
   struct Device {
@@ -27,9 +30,11 @@ class DeviceFailover {
     std::vector<NodeId> draining;  // The others on its list, but for banned ones.
   };
 
+  void plan();
+
   std::vector<Device> devices_;
   std::map<NodeId, std::vector<StationId>> delivered_;  // Sorted.
-  std::map<NodeId, std::vector<StationId>> told_;
+  std::map<NodeId, std::vector<StationId>> told_, untold_;
   bool changed_ = false;
 };
 

@@ -87,6 +87,7 @@ class SimulatedDevice::Client final : public devices::Line {
     const bool is_full = !device_.pushes && device_.clients_.size() >= device_.clients_max;
     if (is_full && device_.serves_newest) device_.clients_.front()->drop();
     device_.clients_.push_back(this);
+    ++device_.connections;
     is_streaming = device_.pushes || device_.streams_unasked;
     if (is_full && !device_.serves_newest) drop();
     handlers_.on_open();
@@ -100,7 +101,7 @@ class SimulatedDevice::Client final : public devices::Line {
 
 SimulatedDevice::SimulatedDevice(World& world, SlotRate rate, c37118::Configuration first)
     : configuration(std::move(first)), world_(world), rate_(rate) {
-  send_frame(rate.at_or_before(world.now()));
+  send_from(rate.at_or_before(world.now()));
 }
 
 void SimulatedDevice::hang_up() {
@@ -111,8 +112,12 @@ void SimulatedDevice::describe() {
   for (Client* client : clients_) client->describe();
 }
 
+void SimulatedDevice::send_from(Slot slot) {
+  world_.at(rate_.time_of(slot + 1) + 3ms, [this, slot] { send_from(slot + 1); });
+  send_frame(slot);
+}
+
 void SimulatedDevice::send_frame(Slot slot) {
-  world_.at(rate_.time_of(slot + 1) + 3ms, [this, slot] { send_frame(slot + 1); });
   std::vector<c37118::PmuData> data;
   data.reserve(configuration.pmus.size());
   for (const c37118::Pmu& pmu : configuration.pmus) {

@@ -25,8 +25,9 @@ class SimulatedDevice {
   SimulatedDevice(const SimulatedDevice&) = delete;
   SimulatedDevice& operator=(const SimulatedDevice&) = delete;
 
-  void hang_up();   // On all its clients.
-  void describe();  // Unasked.
+  void hang_up();              // On all its clients.
+  void describe();             // Unasked.
+  void send_frame(Slot slot);  // Now, whatever its stamp.
 
   c37118::Configuration configuration;
   bool pushes = false;  // To whoever listens. It then takes no commands.
@@ -36,9 +37,10 @@ class SimulatedDevice {
   bool describes = true;
   Instant announces_until;  // With status bit 10.
   std::deque<Frame> frames;
+  std::size_t connections = 0;  // So far.
 
  private:
-  void send_frame(Slot slot);
+  void send_from(Slot slot);
 
   World& world_;
   SlotRate rate_;

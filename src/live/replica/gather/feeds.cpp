@@ -309,15 +309,22 @@ void Feeds::forget_cover(NodeId concentrator) {
   failover_.forget(concentrator);
 }
 
+// A stand-in takes some devices from their reader, so it needs evidence that the reader alone is missing. A
+// cut silences the concentrators a heartbeat apart, and their links come back one by one.
 void Feeds::arrange_cover() {
+  bool has_silent_link = false;
   for (auto& [id, feed] : feeds_) {
+    has_silent_link |= feed.linked() && !is_live(feed);
     if (is_live(feed)) {
       if (!std::exchange(feed.covering, true)) failover_.on_stations(id, {feed.stations()});
     } else if (feed.covering) {
       forget_cover(id);
     }
   }
-  for (const auto& [id, stand_in] : failover_.take_changes()) host_.send(peer_of(id), stand_in);
+  const Duration last_time = std::exchange(covered_at_, watch_.steady());
+  if (relinking_) return;
+  const auto may_tell = [&](NodeId id) { return !has_silent_link || feeds_.at(id).heard_at() >= last_time; };
+  for (const auto& [id, stand_in] : failover_.take_changes(may_tell)) host_.send(peer_of(id), stand_in);
 }
 
 void Feeds::on_tick(Slot present) {

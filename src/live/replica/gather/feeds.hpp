@@ -100,6 +100,7 @@ class Feeds {
   std::array<Duration, wire::feed_turns> last_wanted_at_{};
   int repeat_phase_ = 0;
   frames::DeviceFailover failover_;
+  Duration covered_at_{};  // Stand-ins were last arranged.
   TimeWitness witness_;
   Duration judged_at_{};
 };
