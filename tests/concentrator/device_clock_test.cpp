@@ -3,7 +3,6 @@
 #include "archive/messages.hpp"
 #include "concentrator/region.hpp"
 #include "concentrator/timing/verdict.hpp"
-#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -537,7 +536,7 @@ TEST(DeviceClock, FramesWithNoTimingAreNotBlamedForALinkThatStallsBeforeItsFirst
   trial.expect_true_verdicts();
 }
 
-TEST(DeviceClock, DISABLED_FramesWithNoTimingAreNotBlamedForALinkThatStallsAfterASilence) {
+TEST(DeviceClock, FramesWithNoTimingAreNotBlamedForALinkThatStallsAfterASilence) {
   Trial trial(false, 3);
   trial.station(1).datagrams_blocked = true;
   trial.world.run_for(5s);
@@ -549,7 +548,6 @@ TEST(DeviceClock, DISABLED_FramesWithNoTimingAreNotBlamedForALinkThatStallsAfter
   trial.world.mend_all();
   trial.world.run_for(8s);
   trial.expect_all_acknowledged(1);
-  PROMISE();
   EXPECT_EQ(trial.marked.size(), 0U);
 }
 
@@ -612,11 +610,13 @@ TEST(DeviceClock, OneThatIsOffIsBlamedByATimeThatStationsHaveBorneOut) {
   }
 }
 
-// The cluster's clock steps a little either way at any time, stations fall silent, and uplinks are cut.
+// The cluster's clock steps a little either way at any time, stations fall silent, and uplinks are cut. No
+// clock is ever far off.
 TEST(DeviceClock, NoVerdictClaimsMoreThanIsShown) {
-  for (int seed = 0; seed < 8; ++seed) {
+  for (int seed = 0; seed < 16; ++seed) {
     SCOPED_TRACE(seed);
-    Trial trial(seed % 2 == 0, 3);
+    Trial trial(seed % 2 == 0 && seed < 8, 3);
+    trial.station(1).datagrams_blocked = seed >= 12;
     std::mt19937 random(seed);
     Duration clusters_error{};
     for (int round = 0; round < 6; ++round) {
@@ -624,7 +624,7 @@ TEST(DeviceClock, NoVerdictClaimsMoreThanIsShown) {
       trial.step_clusters_clocks(error - std::exchange(clusters_error, error));
       if (random() % 3 == 0) {
         for (const StationId id : {1, 2, 3}) trial.station(id).measuring = false;
-        trial.world.run_for(1s * (random() % 8));
+        trial.world.run_for(1s * (random() % (seed < 8 ? 8 : 30)));
         for (const StationId id : {1, 2, 3}) trial.station(id).measuring = true;
       }
       if (random() % 3 == 0) {
@@ -637,10 +637,10 @@ TEST(DeviceClock, NoVerdictClaimsMoreThanIsShown) {
       trial.world.run_for(4s);
     }
     trial.expect_all_acknowledged(1);
-    const auto is_blamed_for_a_lead = [](const auto& entry) {
-      return entry.second == wire::code_of_early_stamp;
+    const auto is_blamed = [](const auto& entry) {
+      return wire::timing_in(entry.second).quality == TimeQuality::wrong;
     };
-    EXPECT_EQ(std::ranges::count_if(trial.holding_codes, is_blamed_for_a_lead), 0);
+    EXPECT_EQ(std::ranges::count_if(trial.holding_codes, is_blamed), 0);
     const auto is_good = [&](const Bytes& frame) {
       return wire::timing_in(trial.holding_codes[frame]).quality == TimeQuality::good;
     };

@@ -99,7 +99,3 @@ def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
 
 def test_a_concentrator_cannot_fill_the_stores_with_made_up_frames(lab):
     unit(lab, "store", "AnUnsignedStationsForgeriesTakeLittleMoreRoomThanItsGenuineFrames")
-
-
-def test_a_link_that_stalls_after_a_silence_gets_no_frame_blamed(lab):
-    unit(lab, "concentrator", "FramesWithNoTimingAreNotBlamedForALinkThatStallsAfterASilence")

@@ -69,7 +69,8 @@ bool AgeGauge::may_be_held_up(Duration steady, wire::Sequence sequence, Instant 
   // A datagram may have overtaken it, so it may be the earlier of the two.
   const auto frames_on = static_cast<double>(static_cast<std::int64_t>(sequence - last_right_->sequence));
   const double strays_s = to_seconds(stamp - last_right_->stamp) - frames_on * to_seconds(period);
-  const bool goes_on = std::abs(strays_s) < to_seconds(wire::feed_late_max / 2);
+  // A stamp that has gone further shows only that the device was silent, which it may be for any time.
+  const bool goes_on = strays_s > -to_seconds(wire::feed_late_max / 2);
   if (!goes_on || steady - settled_at_ > age_settling_time) last_right_.reset();
   return last_right_.has_value();
 }

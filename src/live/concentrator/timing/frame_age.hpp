@@ -45,8 +45,8 @@ class AgeGauge {
       last_right_ = {sequence, stamp};
   }
   // For each live frame with no timing, of a station that makes one every `period`. Whether one that
-  // `seems_behind` may only have been held up: its stamp goes on from the last that was right, and its delay
-  // hasn't settled, as that of a wrong clock would.
+  // `seems_behind` may only have been held up: its stamp hasn't stepped back from the last that was right,
+  // and its delay hasn't settled, as that of a wrong clock would.
   bool may_be_held_up(Duration steady, wire::Sequence sequence, Instant stamp, Duration period,
                       bool seems_behind);
 
