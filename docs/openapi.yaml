@@ -248,7 +248,7 @@ paths:
                     type: array
                     items:
                       type: object
-                      description: It has a bus and the last three counts, or a station, a channel and the three before.
+                      description: It has a bus and the last three counts, or a station, a channel and the four before.
                       required: [quantity, minimum, mean, maximum, count, missing]
                       properties:
                         bus: {type: integer}
@@ -263,6 +263,7 @@ paths:
                         left_out: {type: array, items: {type: integer}}
                         late: {type: array, items: {type: integer}}
                         unconfirmed: {type: array, items: {type: integer}}
+                        unlisted: {type: array, items: {type: integer}}
                         unobservable: {type: array, items: {type: integer}}
                         contested: {type: array, items: {type: integer}}
                         unchecked: {type: array, items: {type: integer}}

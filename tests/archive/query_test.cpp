@@ -4,9 +4,11 @@
 #include "archive/reader/export.hpp"
 #include "archive/reader/station_report.hpp"
 #include "archive/reader/trend.hpp"
+#include "archive/summaries/summary.hpp"
 #include "c37118/samples.hpp"
 #include "c37118/splitter.hpp"
 #include "frames/sighting.hpp"
+#include "grid/model_codec.hpp"
 #include "store/rig.hpp"
 #include "support/known.hpp"
 
@@ -164,15 +166,95 @@ TEST_F(Queries, ComtradeCountsAgreeWithItsSamples) {
   const Rows header = split(files["station-3.cfg"]);
   const Rows samples = split(files["station-3.dat"]);
   EXPECT_EQ(header[0], (std::vector<std::string>{"Station 3", "3", "2013"}));
-  EXPECT_EQ(header[1], (std::vector<std::string>{"27", "6A", "21D"}));
+  EXPECT_EQ(header[1], (std::vector<std::string>{"28", "6A", "22D"}));
   EXPECT_EQ(header[2].size(), 13U);
-  EXPECT_EQ(header[2 + 27 + 2], (std::vector<std::string>{"0", "26"}));
+  EXPECT_EQ(header[2 + 28 + 2], (std::vector<std::string>{"0", "26"}));
   ASSERT_EQ(samples.size(), 26U);
-  EXPECT_EQ(samples.back().size(), 2 + 27U);
+  EXPECT_EQ(samples.back().size(), 2 + 28U);
   EXPECT_EQ(samples.back()[0], "26");
   EXPECT_NEAR(std::stod(samples.back()[1]), 29e6 / 60, 1);
   EXPECT_NEAR(std::stod(samples.back()[4]), std::abs(SampleStation::value_pu(first + 29, 1)), 1e-6);
   EXPECT_EQ(samples[2][8] + samples[3][8] + samples[4][8] + samples[5][10] + samples[5][26], "01111");
+}
+
+TEST_F(Queries, EveryFormTellsOfAnUnlistedPath) {
+  const archive::SlotRange range{first + 20, first + 26};
+  ASSERT_EQ(rig.save(1, rig.station(3).frame(first + 22)), Outcome::saved);
+  rig.change_site([&](site::Site& site) {
+    grid::Model model = *site.model_at(first);
+    grid::Station& station = model.stations[model.find_station(3)];
+    station.address = "tcp://device";
+    station.concentrators = {site.find_node(rig.concentrators[0]->self())->name};
+    site.models = {{0, grid::seal(std::move(model))}};
+  });
+  archive::ArchiveReader later = rig.reader();
+  const auto exported = [&](decltype(archive::export_readings) write) {
+    std::string text;
+    write(later, {range, {3}, {"V1"}}, [&](std::string_view bytes) { text += bytes; });
+    return text;
+  };
+
+  const Rows rows = split(exported(archive::export_readings));
+  ASSERT_EQ(rows.size(), 3U);
+  EXPECT_EQ(std::pair(rows[1][5], rows[2][5]), std::pair(std::string("unlisted path"), std::string()));
+  EXPECT_NE(exported(archive::export_c37118).find("unlisted path"), std::string::npos);
+  const std::string binary = exported(archive::export_binary);
+  constexpr std::size_t values_bytes = 4 + sizeof(float) * 2 * 4;
+  EXPECT_EQ(binary.substr(binary.size() - values_bytes - 2, 2), (std::string{64, 0}));
+
+  std::map<std::string, std::string> files;
+  archive::export_comtrade(later, {range, {3}},
+                           [&](const std::string& name, std::string_view bytes) { files[name] += bytes; });
+  EXPECT_EQ(split(files["station-3.cfg"]).at(2 + 27).at(1), "unlisted path");
+  const Rows samples = split(files["station-3.dat"]);
+  EXPECT_EQ(samples.at(0).back() + samples.at(1).back(), "10");
+
+  const archive::TrendPoint point = archive::read_trend(later, {{range, {3}}}, 1).series.at(0).points[0];
+  EXPECT_EQ(std::tuple(point.count, point.unlisted, point.unconfirmed), std::tuple(2, 1, 0));
+}
+
+TEST(Summary, KeepsItsCountOfUnlistedReadingsAndIsOtherwiseAsInRelease05) {
+  archive::Summary summary{{{"V", 1, {.left_out = 1, .marked = {2, 3, 0}}}}};
+  EXPECT_EQ(to_hex(archive::encode_summary(3, summary)), "01560000803f00010203");
+  summary.signals[0].sums.marked[2] = 4;
+  summary.append(archive::decode_summary(3, archive::encode_summary(3, summary)), {60});
+  ASSERT_EQ(summary.signals.size(), 1U);
+  EXPECT_EQ(summary.signals[0].sums.marked, (std::array<std::uint64_t, 3>{4, 6, 8}));
+}
+
+TEST_F(Queries, AFramesPathAndDelayDoNotDependOnWhatElseIsExported) {
+  const archive::SlotRange range{first - 4 * archive::window_slots, first - archive::window_slots};
+  for (Slot slot = range.from; slot < range.until; slot += 64) {
+    // Each store gets one path's copy first.
+    for (const SimulatedHost* store : rig.stores)
+      rig.world.cut(*rig.concentrators[rig.world.random().below(2)], *store);
+    for (const int path : {0, 1}) {
+      for (const StationId id : {3, 4, 5}) {
+        SampleFrame frame = rig.station(id).frame(slot);
+        frame.delay_ms = 10 + path;
+        rig.offer(path, frame);
+      }
+    }
+    rig.world.run_for(60ms);
+    rig.world.mend_all();
+    ASSERT_TRUE(rig.wait_all_saved());
+  }
+  const auto rows_of = [&](StationId id, const archive::Query& query) {
+    Rows rows = split(run(archive::export_frame_list, query));
+    std::erase_if(rows, [&](const auto& row) { return row[1] != std::to_string(id); });
+    return rows;
+  };
+  rig.world.run_for(20s);
+  std::map<StationId, Rows> alone;
+  for (const StationId id : {3, 4, 5}) {
+    alone[id] = rows_of(id, {range, {id}});
+    EXPECT_TRUE(alone[id] == rows_of(id, {range})) << id;
+  }
+  const auto has_another = [&](const SimulatedHost* store) {
+    reader.prefer(store->self());
+    return alone[3] != rows_of(3, {range});
+  };
+  EXPECT_TRUE(std::ranges::any_of(rig.stores, has_another));
 }
 
 TEST_F(Queries, ATrendAgreesWithItsReadings) {

@@ -7,9 +7,10 @@ export type Signal = string;
 /** In slots, from the first up to but not including the last. */
 export type Span = [from: number, until: number];
 
-const doubtCounts = ["missing", "left_out", "late", "unconfirmed", "unobservable", "contested"] as const;
+const firstDoubts = ["missing", "left_out", "late", "unconfirmed", "unobservable", "contested"] as const;
+const doubtCounts = [...firstDoubts, "unlisted"] as const;
 const valueColumns = ["minimum", "mean", "maximum"] as const;
-const countColumns = ["count", ...doubtCounts, "unchecked"] as const;
+const countColumns = ["count", ...firstDoubts, "unchecked", "unlisted"] as const;
 
 type Series = { bus?: number; station?: number; channel?: string; quantity: string } & Record<
   (typeof valueColumns)[number],

@@ -34,7 +34,7 @@ Command::Run define(CLI::App& app) {
     tables::CsvWriter table(
         tables::CsvWriter::standard_output(),
         {"time", "station", "channel", "quantity", "minimum", "mean", "maximum", "count", "left_out", "late",
-         "unconfirmed", "missing", "bus", "unobservable", "contested", "unchecked"});
+         "unconfirmed", "missing", "bus", "unobservable", "contested", "unchecked", "unlisted"});
     for (const archive::TrendSeries& series : trend.series) {
       const std::string station = series.bus ? "" : std::to_string(series.station);
       const std::string bus = series.bus ? std::to_string(*series.bus) : "";
@@ -43,7 +43,7 @@ Command::Run define(CLI::App& app) {
         table.row(rate.time_of(slot), station, series.channel, to_string(series.quantity),
                   tables::Fixed{point.minimum}, tables::Fixed{point.mean}, tables::Fixed{point.maximum},
                   point.count, point.left_out, point.late, point.unconfirmed, point.missing, bus,
-                  point.unobservable, point.contested, point.unchecked);
+                  point.unobservable, point.contested, point.unchecked, point.unlisted);
         slot += trend.slots_per_point;
       }
     }

@@ -193,6 +193,7 @@ void get_trend(const Request& request, Answer& answer) {
       add("left_out", &Point::left_out);
       add("late", &Point::late);
       add("unconfirmed", &Point::unconfirmed);
+      add("unlisted", &Point::unlisted);
     }
     write((&series == trend.series.data() ? "" : ",") + to_text(entry));
   }

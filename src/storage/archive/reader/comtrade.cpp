@@ -55,6 +55,7 @@ std::string describe(const Query& query, StationId station, const Recording& rec
   for (int bit = 0; bit < 16; ++bit) digitals.push_back(fmt::format("STAT bit {}", bit));
   digitals.emplace_back("steadily late");
   digitals.emplace_back("configuration unconfirmed");
+  digitals.emplace_back("unlisted path");
 
   std::string text = fmt::format("{},{},2013\r\n{},{}A,{}D\r\n", plain(recording.station_name), station,
                                  analogs.size() + digitals.size(), analogs.size(), digitals.size());
@@ -160,7 +161,8 @@ class Samples final : public Part {
     fmt::format_to(out, ",{:d},{:d},{:d}", frame.copies > 1, frame.judgement == Judgement::unverified,
                    frame.objection().has_value());
     for (int bit = 0; bit < 16; ++bit) fmt::format_to(out, ",{}", frame.decoded.status >> bit & 1);
-    fmt::format_to(out, ",{:d},{:d}\r\n", frame.timing.is_late(), frame.is_unconfirmed());
+    fmt::format_to(out, ",{:d},{:d},{:d}\r\n", frame.timing.is_late(), frame.is_unconfirmed(),
+                   frame.is_by_unlisted_path);
   }
 
   const Query& query_;

@@ -27,6 +27,7 @@ class OriginalFrames final : public Part {
       // A frame's own status speaks for itself.
       const bool has_remark = frame.copies > 1 || frame.timing.quality != wire::TimeQuality::good ||
                               frame.has_unknown_configuration() || frame.is_unconfirmed() ||
+                              frame.is_by_unlisted_path ||
                               (query_.remarks_provisional && frame.is_provisional());
       if (frame.is_reading())
         frames_.emplace_back(&slot.block, frame.item,
@@ -72,7 +73,7 @@ struct BinaryTable {
   MERIDIAN_FIELDS(station, channels, times, statuses, qualities, values)
 
   static constexpr std::uint8_t conflict = 1, unverified = 2, unusable = 4, late = 8, unconfirmed = 16,
-                                provisional = 32;
+                                provisional = 32, unlisted = 64;
 };
 
 class BinaryTables final : public Part {
@@ -91,6 +92,7 @@ class BinaryTables final : public Part {
           (frame.judgement == Judgement::unverified ? BinaryTable::unverified : 0) |
           (frame.objection() ? BinaryTable::unusable : 0) | (frame.timing.is_late() ? BinaryTable::late : 0) |
           (frame.is_unconfirmed() ? BinaryTable::unconfirmed : 0) |
+          (frame.is_by_unlisted_path ? BinaryTable::unlisted : 0) |
           (query_.remarks_provisional && frame.is_provisional() ? BinaryTable::provisional : 0));
       for (const std::size_t channel : chosen_) {
         table.values.push_back(static_cast<float>(frame.values_pu[channel].real()));

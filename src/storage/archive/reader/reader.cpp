@@ -1,5 +1,7 @@
 #include "archive/reader/reader.hpp"
 
+#include <xxhash.h>
+
 #include <deque>
 #include <map>
 #include <mutex>
@@ -73,6 +75,13 @@ struct Version {
 // Blocks are visited by window and then station, and estimates by slot and then cell.
 std::tuple<Window, Slot, Stream> visiting_order(BlockKey key) {
   return {key.window, holds_estimates(key.stream) ? slot_of(key.window, key.stream) : 0, key.stream};
+}
+
+// Of a frame's two copies each store keeps the path and delay of the one that it got first. So that reads
+// agree, a block's stores are taken in an order that only the block decides.
+std::uint64_t rank_of(NodeId store, BlockKey key) {
+  const std::array<std::int64_t, 3> words{store, key.window, key.stream};
+  return XXH3_64bits(words.data(), sizeof words);
 }
 
 }  // namespace
@@ -373,10 +382,16 @@ class ArchiveReader::State {
         version.damage_known = listing->damaged;
       }
     }
+    const auto known = std::ssize(versions);
     for (auto& [identity, version] : found) {
+      std::ranges::sort(version.holders, {},
+                        [key = version.key](NodeId store) { return rank_of(store, key); });
       if (!visited_ || visiting_order(version.key) > visiting_order(*visited_))
         versions.push_back(std::move(version));
     }
+    std::ranges::sort(versions.begin() + known, versions.end(), {}, [](const Version& version) {
+      return std::pair(visiting_order(version.key), rank_of(version.holders.front(), version.key));
+    });
   }
 
   [[nodiscard]] std::vector<std::span<Version>> cut_into_batches(std::span<Version> versions) const {
@@ -407,7 +422,7 @@ class ArchiveReader::State {
     std::map<NodeId, Queue> queues;
     for (Version& version : versions) {
       Queue& queue = queues[std::ranges::min(version.holders, {}, [&](NodeId store) {
-        return std::pair(store != preferred, queues[store].bytes);
+        return std::pair(store != preferred, holds_estimates(version.key.stream) ? queues[store].bytes : 0);
       })];
       queue.bytes += version.info.bytes;
       queue.waiting.push_back(&version);

@@ -105,6 +105,7 @@ void add_series(Trend& trend, const TrendSeries& label, std::span<const Sums> in
       (label.bus ? std::tie(point.unobservable, point.contested, point.unchecked)
                  : std::tie(point.left_out, point.late, point.unconfirmed)) =
           std::tuple(sums.left_out, sums.marked[0], sums.marked[1]);
+      point.unlisted = sums.marked[2];
       point.missing = due[at] - std::min<std::uint64_t>(due[at], sums.count + sums.left_out);
       if (sums.count == 0) continue;
       const bool is_angle = quantity == Quantity::angle;

@@ -16,6 +16,7 @@ struct TrendPoint {
   std::uint64_t missing = 0;      // Due, and neither counted nor left out.
   // A bus has these in place of `left_out`, `late` and `unconfirmed`.
   std::uint64_t unobservable = 0, contested = 0, unchecked = 0;
+  std::uint64_t unlisted = 0;  // Of the readings counted. They came only by an unlisted path.
 };
 
 enum class Quantity : std::uint8_t { magnitude, angle, frequency };  // Per unit, degrees, hertz.

@@ -67,7 +67,7 @@ class BlockSummaries final : public Part {
         for (SignalSums& signal : parts_.back().values.signals) ++signal.sums.left_out;
         continue;
       }
-      if (const std::array marks{frame.timing.is_late(), frame.is_unconfirmed()};
+      if (const std::array marks{frame.timing.is_late(), frame.is_unconfirmed(), frame.is_by_unlisted_path};
           marks != marks_ || rows_.size() >= values_at_once) {
         add_up_rows();
         marks_ = marks;
@@ -102,7 +102,7 @@ class BlockSummaries final : public Part {
   void add_up_rows() {
     for (std::size_t column = 0; column < channels_.size(); ++column) {
       Sums sums = sum_column(rows_, column, channels_.size(), channels_[column] >= 0);
-      sums.marked = {marks_[0] ? sums.count : 0, marks_[1] ? sums.count : 0};
+      std::ranges::transform(marks_, sums.marked.begin(), [&](bool has) { return has ? sums.count : 0; });
       parts_.back().values.signals[column].sums.merge(sums);
     }
     rows_.clear();
@@ -177,7 +177,7 @@ class BlockSummaries final : public Part {
   int listed_rate_ = 0;
   std::vector<int> channels_;    // Of its signals; -1 is the frequency.
   std::vector<Complex> rows_;    // A value of each, for the readings that are yet to be added up.
-  std::array<bool, 2> marks_{};  // Of all those, as Sums::marked.
+  std::array<bool, 3> marks_{};  // Of all those, as Sums::marked.
   std::array<std::uint32_t, exact_delays_ms> short_delays_{};  // Counts that are yet to be added.
 };
 

@@ -5,6 +5,9 @@
 namespace meridian::archive {
 namespace {
 
+// Added to the size of a signal's name. Few signals have a third mark, and none had before release 0.6.
+constexpr std::uint64_t has_third_mark = std::uint64_t{1} << 32;
+
 auto counts_in(auto& arrivals) {
   return std::array{&arrivals.present,        &arrivals.unusable,   &arrivals.conflicts,
                     &arrivals.forged,         &arrivals.readings,   &arrivals.unverified,
@@ -12,16 +15,17 @@ auto counts_in(auto& arrivals) {
 }
 
 auto counts_of_sums(auto& sums) {
-  return std::array{&sums.count, &sums.left_out, &sums.marked.front(), &sums.marked.back()};
+  return std::array{&sums.count, &sums.left_out, &sums.marked[0], &sums.marked[1]};
 }
 
 void write_signal(Bytes& out, const SignalSums& signal) {
   const Sums& sums = signal.sums;
   Writer writer(out);
-  write_varint(out, signal.name.size());
+  write_varint(out, signal.name.size() + (sums.marked[2] > 0 ? has_third_mark : 0));
   writer.raw(as_bytes(signal.name));
   if (!signal.name.empty()) writer(signal.base);
   for (const std::uint64_t* count : counts_of_sums(sums)) write_varint(out, *count);
+  if (sums.marked[2] > 0) write_varint(out, sums.marked[2]);
   if (sums.count == 0) return;
   const auto count = static_cast<double>(sums.count);
   constexpr double float_max = std::numeric_limits<float>::max();
@@ -32,10 +36,12 @@ void write_signal(Bytes& out, const SignalSums& signal) {
 }
 
 SignalSums read_signal(Reader& in) {
-  SignalSums signal{std::string(as_text(in.raw(read_varint(in))))};
+  const std::uint64_t size = read_varint(in);
+  SignalSums signal{std::string(as_text(in.raw(size & ~has_third_mark)))};
   if (!signal.name.empty()) in(signal.base);
   Sums& sums = signal.sums;
   for (std::uint64_t* count : counts_of_sums(sums)) *count = read_varint(in);
+  if ((size & has_third_mark) != 0) sums.marked[2] = read_varint(in);
   if (sums.count == 0) return signal;
   const auto next = [&]() -> double { return in.read<float>(); };
   sums.magnitude = {next(), next()};
@@ -82,7 +88,7 @@ void read_arrivals(Reader& in, Arrivals& arrivals) {
 void Sums::merge(const Sums& other) {
   count += other.count;
   left_out += other.left_out;
-  marked = {marked[0] + other.marked[0], marked[1] + other.marked[1]};
+  std::ranges::transform(marked, other.marked, marked.begin(), std::plus{});
   magnitudes += other.magnitudes;
   magnitude.widen(other.magnitude);
   directions += other.directions;

@@ -21,8 +21,9 @@ struct Sums {
   std::uint64_t count = 0;
   std::uint64_t left_out =
       0;  // Readings that are unusable or in conflict; times when a bus was unobservable.
-  // Of those counted: readings that are late, and unconfirmed; a bus's contested values, and unchecked ones.
-  std::array<std::uint64_t, 2> marked{};
+  // Of those counted: readings that are late, unconfirmed, and by an unlisted path; a bus's contested values,
+  // and unchecked ones.
+  std::array<std::uint64_t, 3> marked{};
   double magnitudes = 0;
   Extent magnitude;
   Complex directions;  // The sum of unit vectors.
