@@ -42,3 +42,15 @@ takes a block from stored bytes to output, and jobs finish in order. With both c
 A plot still decodes and verifies every frame, so its time depends on how many cores are free. Sums kept in each block would be a
 hundred times less work. But they would have to be made again when a model's corrections or a key's life change, they can't be merged
 where stores hold different versions, and a block is coarser than a plot's point.
+
+## Which path's delay a read gives
+
+Each store keeps the path and delay of the copy that it got first, and fingerprints leave both out. A read took each block from the holder that had been asked for least, so a frame's `delay_ms` depended on what else was exported.
+
+| Option | Verdict |
+|---|---|
+| Keep both paths' labels, and let repair spread them | The second path would have to send and log every frame, where it now only asks. Not built. |
+| Fetch from every holder, and give the least delay | It triples a read, and still changes while a store is away. Not built. |
+| **Take a block's stores in an order that a hash of the block decides** | Chosen. Frames' blocks are many and small, so the load stays spread. Estimates have no such labels, and still go by load. |
+
+While a store is away, a read can name the other path. The delay that it gives is then that path's true one.

@@ -33,6 +33,20 @@ The parent calls itself `meridian up`, so the child's unchanged status says `old
 
 On 600 buses at 60 frames a second, on three busy cores, the pause was 322 timestamps. All 487,900 frames were archived once, and history was whole. At 10 frames a second, an agent and a device with two paths lost no frame, and a device with one path lost one.
 
+## Devices with one path
+
+Release 0.5 can't keep a socket through its restart, so such a device needs a second reader.
+
+| Option | Verdict |
+|---|---|
+| Let upgraded concentrators stand in, wave by wave | The first wave has none, and the others would wait for the new estimators. Not built. |
+| Drain the first wave beforehand | Only the new core could lift that drain, so most stations would be missing for seconds more. Not built. |
+| **Edit the model to two paths, and roll that back afterwards** | Chosen. A path needs no estimator, and the waves already keep two readers apart. The model's name marks it, so a second run of the command takes it back too. |
+
+Only a try shows whether a device takes two clients. One that serves only its newest client loses a few frames to the try, as it would to the restart. At 10 frames a second, a device that takes two clients lost no frame, and one that takes one client lost one.
+
+From 0.6 on a restart [keeps the sockets](saved-first.md#a-restart-keeps-the-sockets), so later upgrades need none of this.
+
 ## A stopped site
 
 Stored frames are read by whether they came before the upgrade to 0.4 or 0.5, so a node must store none until that upgrade is recorded. The review proposed to sign the change into the stopped site's folder. But that folder may lack changes that the nodes have, and those would then sort after the upgrade and be read by the later rules. It would also have to be copied to every machine. So the nodes start, exchange changes, and leave their roles waiting until the command has recorded the upgrade in the usual way.
@@ -44,5 +58,4 @@ Stored frames are read by whether they came before the upgrade to 0.4 or 0.5, so
 
 ## Not done
 
-- The command doesn't give a device with one path a second reader by itself. Only a try shows whether a device takes two clients, and one that serves only its newest client loses frames to the try.
 - It can't tell beforehand that a gateway's or concentrator's machine lacks the new program. It names the node afterwards.

@@ -47,3 +47,23 @@ A store's word must last 2 s. Otherwise a healing cut would cost frames, wheneve
 A reader that suspected a rival after two hang-ups stayed away for 4 s, even if nobody else read the device. It now stops only if the estimators say that another delivers it. With no estimator, a rival and a device that keeps hanging up look the same, so it goes on for 20 hang-ups in a row. A reader of a device with one path also dials every 0.1 s, in place of 0.4 s.
 
 A slow STTP publisher can't be waited for past a scheduled model, and its old device's frames can't stand in under the new one. So that activation is refused.
+
+## A stand-in needs evidence too
+
+One run in three of the whole suite lost frames of a device that serves only its newest client, after all concentrators were cut off at once. The test's cut drops only what the concentrators send. An estimator finds each silent 120 ms after its last heartbeat, and those are up to 50 ms apart. In between it asked a spare to stand in, and the spare still heard that. With no estimator to settle it, the two then evicted each other up to 20 times each. The seeded world showed needless dials in 5 of 12 seeds. It also showed them as a cut healed, when the spare's link came back first.
+
+| Option | Verdict |
+|---|---|
+| The estimator takes its request back when the spare falls silent | TCP sends nothing new once its acknowledgements are overdue. Not built. |
+| A request lapses when the concentrator no longer hears that estimator | That takes 500 ms, and the first spare dials after 200. Not built. |
+| **While a link is silent, an estimator tells only concentrators that it has heard in its last tick. While links come back, it tells none.** | Chosen. None of 12 seeds has a needless dial. |
+
+A dead process closes its links, so its failover is no slower. A frozen machine's waits for the spare's next heartbeat. If a reader dies during a cut of all concentrators, its spare begins up to 1.5 s later after the cut.
+
+A reader that really falls silent just before the others are cut off still gets a rival. The spare can't tell that from a reader that has died, where not dialling would lose the whole cut.
+
+## A restart keeps the sockets
+
+A restart drained its concentrator, so a device that takes one client was handed over twice, and a device that pushes to one concentrator lost all that came meanwhile. The process already replaces its program in place, so its sockets now pass through, as an agent's do. The drain stays, for agents and to give other devices a second reader, but it lets go of no C37.118 device.
+
+All readers stop and start in one turn of the loop, since a shared port drops the datagrams of a stream that has no reader. A thread closes the sockets after 10 s, or a start that hangs on its disk would keep every stand-in out. The price is that a device with one client is missing from the live estimates while its concentrator restarts.

@@ -16,4 +16,6 @@ A frame that was read 20 ms to 0.5 s before its timestamp was `stamp far from no
 
 A resent frame with no age is now always `time presumed`, and the runs of sequence numbers go. The simulator tells ages for resent frames only. Its links play their delays after the sender, so an age on a live frame would make a late station look like a stalled link.
 
-`NoVerdictClaimsMoreThanIsShown` draws steps of the site's clock, silences, cuts and fast stations. Its first form counted any blame, and so also showed another case: a station that tells no times, was silent, and whose link then stalls for over 10 s seems to be that far behind. That is open. It also put three different frames into one slot, of which the stores keep two.
+`NoVerdictClaimsMoreThanIsShown` draws steps of the site's clock, silences, cuts and fast stations. Its first form counted any blame, and so also showed another case: a station that tells no times, was silent, and whose link then stalls for over 10 s seems to be that far behind. It also put three different frames into one slot, of which the stores keep two.
+
+That case came from the test of whether a frame may only have been held up. Its stamp had to be within 5 s of where the last right frame pointed, either way. But only a stamp that falls short is evidence against a clock, since a device may be silent for any time. With silences of up to 30 s, and any blame counted, the property blamed 645 good frames in 2 of 16 seeds, and now blames none.

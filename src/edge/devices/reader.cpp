@@ -88,6 +88,10 @@ void DeviceReader::connect() {
                         inherited_);
 }
 
+bool DeviceReader::is_being_evicted() const {
+  return evictions_ > 1 && network_.now() - attempt_began_ < eviction_time_max;
+}
+
 bool DeviceReader::is_at_rest() const {
   return !in_session_ || (stream_splitter_.is_between_frames() && datagram_splitter_.is_between_frames() &&
                           !session_.owes_a_sighting());

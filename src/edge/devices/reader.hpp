@@ -42,6 +42,8 @@ class DeviceReader final : public Source {
   // How many connections in a row the device has served and then soon closed, as one does that drops its
   // client for a newer one.
   [[nodiscard]] int evictions() const { return evictions_; }
+  // There were several, and no connection has lasted since.
+  [[nodiscard]] bool is_being_evicted() const;
   [[nodiscard]] std::string trouble() const override;
 
   // For a reader of a later process, which recalls it before its loop runs. That throws Malformed.

@@ -562,10 +562,15 @@ class Concentrator final : public node::Node {
 }  // namespace
 
 std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site) {
+  return make_node_with_sockets(host, std::move(site), nullptr);
+}
+
+std::unique_ptr<node::Node> make_node_with_sockets(node::Host& host, site::SitePtr site,
+                                                   devices::KeptSockets* kept) {
   if (host.loop() == nullptr) return make_node_in(host, std::move(site), {});
-  return make_node_in(
-      host, std::move(site),
-      {std::make_unique<devices::SocketNetwork>(*host.loop()), agent::read_boot_clock, free_memory_bytes});
+  return make_node_in(host, std::move(site),
+                      {std::make_unique<devices::SocketNetwork>(*host.loop()), agent::read_boot_clock,
+                       free_memory_bytes, kept});
 }
 
 std::unique_ptr<node::Node> make_node_in(node::Host& host, site::SitePtr site, Surroundings surroundings) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "devices/network.hpp"
+#include "devices/kept_sockets.hpp"
 #include "station/spool.hpp"
 
 namespace meridian::concentrator {
@@ -10,6 +10,7 @@ struct Surroundings {
   std::unique_ptr<devices::Network> network;
   std::function<station::ClockReading()> read_boot_clock;
   std::function<std::uint64_t()> free_memory_bytes;
+  devices::KeptSockets* kept_sockets = nullptr;  // If the process can restart in place.
 };
 
 }  // namespace meridian::concentrator

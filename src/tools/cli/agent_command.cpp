@@ -1,10 +1,10 @@
 #include <charconv>
 #include <csignal>
-#include <sstream>
 
 #include "agent/agent.hpp"
 #include "changes/keeper.hpp"
 #include "cli/command.hpp"
+#include "devices/kept_sockets.hpp"
 
 namespace meridian::cli::agent_command {
 namespace {
@@ -29,26 +29,6 @@ std::vector<devices::WantedStation> parse_stations(const std::string& text) {
   return stations;
 }
 
-std::string write_inheritance(const devices::DeviceSockets& left) {
-  std::string text = fmt::format("{} {} {} {}", left.stream.descriptor(), left.datagrams.descriptor(),
-                                 left.unread_since.value().count(), left.host);
-  if (const auto& frame = left.last_frame)
-    text += fmt::format(" {} {}", frame->stamp.time_since_epoch().count(), frame->at.count());
-  return text;
-}
-
-// Releases before 0.5 give only the sockets.
-devices::DeviceSockets read_inheritance(const std::string& text) {
-  std::istringstream words(text);
-  int stream = -1, datagrams = -1;
-  words >> stream >> datagrams;
-  devices::DeviceSockets left{net::Socket(stream), net::Socket(datagrams)};
-  if (Duration::rep since = 0; words >> since) left.unread_since = Duration{since};
-  if (Duration::rep stamp = 0, at = 0; words >> left.host >> stamp >> at)
-    left.last_frame = {Instant{Duration{stamp}}, Duration{at}};
-  return left;
-}
-
 // Runs the agent, and on SIGUSR2 the program that is now at this one's path in its place.
 int run(const agent::AgentOptions& options) {
   const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
@@ -56,10 +36,10 @@ int run(const agent::AgentOptions& options) {
               SIG_IGN);  // While an agent starts or ends, it is about to run the newest program anyway.
   const char* inherited = std::getenv(sockets_variable);
   const auto left = agent::run_agent(
-      options, inherited != nullptr ? read_inheritance(inherited) : devices::DeviceSockets{});
+      options, inherited != nullptr ? devices::adopt_sockets(inherited) : devices::DeviceSockets{});
   if (!left) return 0;
   const std::array descriptors{left->stream.descriptor(), left->datagrams.descriptor()};
-  setenv(sockets_variable, write_inheritance(*left).c_str(), 1);
+  setenv(sockets_variable, devices::describe_sockets(*left).c_str(), 1);
   changes::run_afresh(program, descriptors);
   return 1;
 }

@@ -6,6 +6,7 @@
 #include "changes/keeper.hpp"
 #include "cli/command.hpp"
 #include "concentrator/concentrator.hpp"
+#include "devices/kept_sockets.hpp"
 #include "gateway/gateway.hpp"
 #include "node/process.hpp"
 #include "operations/upgrade/succession.hpp"
@@ -17,10 +18,11 @@ namespace meridian::cli::node_command {
 namespace {
 
 std::unique_ptr<node::Node> make_role(node::Host& host, site::SitePtr site,
-                                      const std::shared_ptr<net::LocalDoor>& door) {
+                                      const std::shared_ptr<net::LocalDoor>& door,
+                                      devices::KeptSockets& sockets) {
   switch (site->find_node(host.self())->role) {
     case Role::concentrator:
-      return concentrator::make_node(host, std::move(site));
+      return concentrator::make_node_with_sockets(host, std::move(site), &sockets);
     case Role::store:
       return store::make_node(host, std::move(site));
     case Role::estimator:
@@ -36,6 +38,8 @@ const Command command("node", "Run one node", [](CLI::App& app) -> Command::Run 
   app.add_option("site", *folder, "The site's folder")->required();
   app.add_option("name", *name, "The node's name, such as store-1")->required();
   return [folder, name] {
+    devices::KeptSockets sockets;
+    sockets.take_from_environment();
     const site::SitePtr site = site::open_site_for_node(*folder, *name);
     operations::defer_to_earlier_program(*site, *name);
     const auto door = std::make_shared<net::LocalDoor>();
@@ -43,7 +47,9 @@ const Command command("node", "Run one node", [](CLI::App& app) -> Command::Run 
     node::Program program{[&](node::Host& host, site::SitePtr current) {
       return changes::make_node(
           host, std::move(current),
-          [&](node::Host& inner, site::SitePtr its) { return make_role(inner, std::move(its), door); },
+          [&](node::Host& inner, site::SitePtr its) {
+            return make_role(inner, std::move(its), door, sockets);
+          },
           hooks);
     }};
     const site::NodeSpec* node = site->find_node(*name);
@@ -53,9 +59,12 @@ const Command command("node", "Run one node", [](CLI::App& app) -> Command::Run 
         return web::make_frontend(loop, std::move(its), self, std::move(tls), door);
       };
     }
-    // A restart is an orderly stop, so that no history is left unknown, and pushing devices are read on.
-    const std::function<void()> run_afresh = hooks.restart;
-    std::atomic<bool> restarts = false;
+    // A restart is an orderly stop, so that no history is left unknown, and no device's frame is lost.
+    const auto run_afresh = [&sockets, path = std::filesystem::read_symlink("/proc/self/exe")] {
+      changes::run_afresh(path, sockets.put_into_environment());
+      sockets.take_from_environment();
+    };
+    std::atomic<bool>& restarts = sockets.are_wanted;
     hooks.restart = [&] {
       if (!restarts.exchange(true)) kill(getpid(), SIGTERM);
     };

@@ -4,34 +4,40 @@ import shutil
 import time
 
 import pytest
+from circuit import chain
 from devices.test_absent_concentrators import await_only_reader
 from devices.test_devices import CONFIGURATION_CHANGING, always, never, promise_archived
 from harness import BINARY, wait_for
 from lab import built, edit_rows, let_pass, next_second
 
 
-def test_an_upgrade_loses_no_frame_of_an_agent_or_of_a_device_with_two_paths(lab, monkeypatch):
+def test_an_upgrade_loses_no_frame_of_an_agent_or_of_a_device_that_takes_two_clients(lab, monkeypatch):
+    def readers_of(station):
+        return sum(station in site.report(name)["station_ids"] for name in site.role("concentrator"))
+
     program = lab.folder / "meridian"
     shutil.copy(built("released/0.5.0/build/meridian"), program)
     monkeypatch.setattr("harness.BINARY", program)
-    site = lab.wired(apart=[2], by_agent=[3])
+    site = lab.wired(chain(4), apart=[2, 4], by_agent=[3])
     site.up()
     site.wait_ready()
     site.stage("lone", lambda model: edit_rows(
-        model / "stations.csv", lambda row: {"paths": 1} if row["station"] == "2" else {}))
+        model / "stations.csv", lambda row: {"paths": 1} if row["station"] in ("2", "4") else {}))
     site.run("model activate", "lone")
-    wait_for(lambda: sum(2 in site.report(name)["station_ids"] for name in site.role("concentrator")) == 1,
-             "one reader")
-    site.let_be_saved(1, 1, 2, 3)
+    wait_for(lambda: readers_of(2) == readers_of(4) == 1, "one reader")
+    site.meters[2].clients_max = 1
+    site.let_be_saved(1, 1, 2, 3, 4)
 
     start = next_second()
     program.unlink()
     shutil.copy(BINARY, program)
     assert "will lose the frames that come while it restarts: 2\n" in site.run("upgrade").stdout
     _, until = let_pass(1)
-    wait_for(lambda: site.lacking(1, start, until) == site.lacking(3, start, until) == 0, "every frame")
-    print("one path lost", site.lacking(2, start, until))
+    wait_for(lambda: not any(site.lacking(station, start, until) for station in (1, 3, 4)), "every frame")
+    print("one client lost", site.lacking(2, start, until))
     site.let_be_saved(1, 2)
+    wait_for(lambda: readers_of(4) == 1, "one reader again")
+    assert "go back" not in site.run("upgrade").stdout
 
 
 @pytest.mark.parametrize("way", ["restart", "salvage"])

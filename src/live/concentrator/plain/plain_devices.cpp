@@ -7,6 +7,7 @@
 #include "base/log.hpp"
 #include "concentrator/plain/stream_models.hpp"
 #include "devices/socket_network.hpp"
+#include "site/history/restarts.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -38,6 +39,7 @@ PlainDevices::PlainDevices(node::Host& host, const Surroundings& surroundings, O
                            std::function<bool()> has_room, std::function<bool(StationId)> is_heard)
     : loop_(host.loop()),
       network_(*surroundings.network),
+      kept_sockets_(surroundings.kept_sockets),
       self_(host.self()),
       on_frame_(std::move(on_frame)),
       is_heard_(std::move(is_heard)),
@@ -58,6 +60,8 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
     stream.stations.clear();
   }
   const site::NodeSpec* self = site.find_node(self_);
+  is_drained_for_restart_ =
+      self != nullptr && self->draining && !self->banned && site::is_drained_for_restart(site, self->name);
   if (self != nullptr) list_streams(site, *self, earliest, latest);
   for (auto& [name, stream] : streams_) {
     if (stream.stations.empty() == stream.dropped.has_value()) continue;
@@ -229,6 +233,7 @@ bool PlainDevices::may_owe_frames(const Stream& stream) const {
 void PlainDevices::tick(Instant now, Reach reach) {
   if (is_stopping_) return;
   ticked_at_ = now;
+  if (kept_sockets_ != nullptr) take_over_sockets();
   for (auto& [name, stream] : streams_) {
     if (stream.dropped && !may_owe_frames(stream)) stop_reading(name, stream);
   }
@@ -243,11 +248,19 @@ void PlainDevices::tick(Instant now, Reach reach) {
   arm_watchdog();
 }
 
+// To let go and dial again would cost frames, where the next program can go on with the same socket. That is
+// no use if a stand-in keeps taking the device.
+bool PlainDevices::stays_for_a_restart(const Stream& stream) const {
+  const devices::DeviceReader* reader = stream.c37118_reader();
+  return is_drained_for_restart_ && kept_sockets_ != nullptr && reader != nullptr &&
+         !reader->is_being_evicted();
+}
+
 // Those of the site's orders and of the estimators.
 void PlainDevices::follow_wishes(Instant now, const std::string& name, Stream& stream, Reach reach) {
   const int place = stream.tenure.gives_way() && !stream.has_yielded ? stream.rank : stream.place;
   const bool is_dismissed = reach.is_dismissed && stream.address.transport != devices::Transport::push;
-  const bool wanted = !is_dismissed && (is_publisher_moving(stream) ||
+  const bool wanted = !is_dismissed && (is_publisher_moving(stream) || stays_for_a_restart(stream) ||
                                         (!stream.hands_over && (place == 0 || is_asked_for(stream))));
   if (wanted == (stream.reader != nullptr)) {
     stream.wish_changed_at.reset();
@@ -300,6 +313,7 @@ void PlainDevices::on_stop() {
   is_stopping_ = true;
   memories_.close();
   if (loop_ != nullptr) confirm_all();
+  if (kept_sockets_ != nullptr && kept_sockets_->are_wanted) hand_over_sockets();
   for (auto& [name, stream] : streams_) {
     if (stream.reader) stream.reader->archive_held();
   }
@@ -320,6 +334,28 @@ void PlainDevices::confirm_all() {
     return reader && reader->is_connected() && reader->frames_held() == 0 && reader->awaits_an_answer();
   };
   devices::await_last_answers(*loop_, [&] { return std::ranges::none_of(streams_, awaits_an_answer); });
+}
+
+// All at one moment, here and in the next program: a port that streams share drops the datagrams of those
+// that have no reader.
+void PlainDevices::hand_over_sockets() {
+  const auto is_at_rest = [](const auto& entry) {
+    const devices::DeviceReader* reader = entry.second.c37118_reader();
+    return reader == nullptr || reader->is_at_rest();
+  };
+  devices::await_last_answers(*loop_, [&] { return std::ranges::all_of(streams_, is_at_rest); });
+  for (const auto& [name, stream] : streams_) {
+    if (devices::DeviceReader* reader = stream.c37118_reader())
+      kept_sockets_->keep(name, reader->hand_over());
+  }
+}
+
+// Even of a device that it should no longer read, as frames wait in the socket.
+void PlainDevices::take_over_sockets() {
+  for (auto& [name, sockets] : kept_sockets_->take_all()) {
+    if (const auto found = streams_.find(name); found != streams_.end())
+      start_reading(found->first, found->second, std::move(sockets));
+  }
 }
 
 void PlainDevices::review_tenure(const std::string& name, Stream& stream, Reach reach) {
@@ -418,7 +454,7 @@ void PlainDevices::update_subscription(Stream& stream) const {
   stream.sttp_reader()->want({stations.begin(), stations.end()});
 }
 
-void PlainDevices::start_reading(const std::string& name, Stream& stream) {
+void PlainDevices::start_reading(const std::string& name, Stream& stream, devices::DeviceSockets inherited) {
   if (stream.address.transport == devices::Transport::sttp) return start_subscribing(name, stream);
   const devices::OnData on_any_data = std::bind_front(&PlainDevices::on_data, this, std::ref(stream));
   stream.reader = std::make_unique<devices::DeviceReader>(
@@ -437,7 +473,8 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
                 stream.sighting = {sighting, arrival};
                 save_sighting(stream);
               },
-          .on_held = on_any_data});
+          .on_held = on_any_data},
+      std::move(inherited));
   devices::DeviceReader& reader = *stream.c37118_reader();
   if (is_over_tcp(stream.address)) reader.keep_trying_for(lead + linger + 1s);
   memories_.restore(name, reader, stream.address.transport == devices::Transport::push);

@@ -99,7 +99,7 @@ class PlainDevices {
   const StreamBindings::Period& period_for(Stream& stream, const devices::Arrival& arrival);
   void on_data(Stream& stream, const c37118::Header& header, ByteView frame, const devices::Arrival& arrival);
   void save_sighting(Stream& stream);
-  void start_reading(const std::string& name, Stream& stream);
+  void start_reading(const std::string& name, Stream& stream, devices::DeviceSockets inherited = {});
   void start_subscribing(const std::string& name, Stream& stream);
   void update_subscription(Stream& stream) const;
   void stop_reading(const std::string& name, Stream& stream);
@@ -109,6 +109,9 @@ class PlainDevices {
   void arm_watchdog();
   void leave_unread_frames();
   void confirm_all();
+  void take_over_sockets();
+  void hand_over_sockets();
+  [[nodiscard]] bool stays_for_a_restart(const Stream& stream) const;
   [[nodiscard]] bool awaits_successor(const Stream& stream) const;
   [[nodiscard]] bool is_publisher_moving(const Stream& stream) const;
   [[nodiscard]] ComingPublishers::Present present_reader_of(const std::string& name) const;
@@ -116,6 +119,7 @@ class PlainDevices {
 
   net::Loop* loop_;
   devices::Network& network_;
+  devices::KeptSockets* kept_sockets_;
   NodeId self_;
   SlotRate rate_;
   std::filesystem::path site_folder_;
@@ -123,6 +127,7 @@ class PlainDevices {
   Instant ticked_at_;
   Duration next_word_for_stores_{};
   bool is_stopping_ = false;
+  bool is_drained_for_restart_ = false;
   std::optional<Instant> earliest_;  // While the clock is in doubt.
   OnFrame on_frame_;
   std::function<bool(StationId)> is_heard_;

@@ -1,7 +1,6 @@
 #include "operations/roster/roster_changes.hpp"
 
 #include <algorithm>
-#include <ranges>
 #include <sstream>
 #include <thread>
 
@@ -15,6 +14,7 @@
 #include "operations/setup/free_ports.hpp"
 #include "operations/setup/machines.hpp"
 #include "operations/status.hpp"
+#include "site/history/restarts.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -98,19 +98,6 @@ std::set<Group> groups_at_work(const changes::ChangeClient& change_client) {
     if (!node.relay && answers[i].value("ready", false)) groups.emplace(node.role, node.cell);
   }
   return groups;
-}
-
-// A restart's own drain is in one change with the note of it, so any later restart can tell it from an
-// operator's.
-bool is_drained_for_restart(const site::Site& site, const std::string& name) {
-  for (const site::ChangePtr& change : site.history->changes | std::views::reverse) {
-    for (const site::Action& action : change->actions) {
-      const auto* drain = std::get_if<site::SetDraining>(&action);
-      if (drain != nullptr && drain->concentrator == name)
-        return drain->draining && std::holds_alternative<site::NoteRestart>(change->actions.front());
-    }
-  }
-  return false;
 }
 
 // Waits for a concentrator to part with its plain devices' frames. Silence says nothing of those: one that is
@@ -318,7 +305,7 @@ void restart_nodes(changes::ChangeClient& change_client, const std::vector<std::
   changes::Draft record{.note = note};
   for (const site::NodeSpec& node : nodes) record.actions.emplace_back(site::NoteRestart{node.name});
   for (const site::NodeSpec& node : change_client.site()->nodes) {
-    if (is_drained_for_restart(*change_client.site(), node.name))
+    if (site::is_drained_for_restart(*change_client.site(), node.name))
       record.actions.emplace_back(site::SetDraining{node.name, false});
   }
   change_client.commit(record);
@@ -350,7 +337,7 @@ void restart_nodes(changes::ChangeClient& change_client, const std::vector<std::
     }
     restart_one(change_client, node, at_work.contains({node.role, node.cell}));
     if (drain) change_client.refresh();
-    if (is_drained_for_restart(*change_client.site(), node.name))
+    if (site::is_drained_for_restart(*change_client.site(), node.name))
       change_client.commit({{site::SetDraining{node.name, false}}, note});
     progress(fmt::format("{} is back", node.name));
     // Only a standby's memory has the estimates that the first gateway has missed. It reads them 5 s later.

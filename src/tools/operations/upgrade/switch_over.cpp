@@ -3,11 +3,14 @@
 #include <thread>
 
 #include "base/version.hpp"
+#include "devices/address.hpp"
 #include "node/link_messages.hpp"
 #include "node/session.hpp"
 #include "node/status_links.hpp"
+#include "operations/upgrade/second_readers.hpp"
 #include "operations/upgrade/upgrade.hpp"
 #include "operations/upgrade/waves.hpp"
+#include "wire/model_preparation.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -19,25 +22,32 @@ constexpr Duration return_patience = 2min;
 constexpr Duration after_last_delivery = 300ms;
 // A device that is still unread by then has failed by itself, and the others' readers are cut off meanwhile.
 constexpr Duration device_patience = 5s;
+// A reader that has lost a device to another still lists it for a second.
+constexpr Duration second_reader_lasts = 1500ms;
 
 bool is_upgraded(const json& answer) { return !answer.contains("error") && !runs_earlier_release(answer); }
 
 class SwitchOver {
  public:
-  SwitchOver(const changes::ChangeClient& change_client, const std::vector<site::NodeSpec>& old,
+  SwitchOver(changes::ChangeClient& change_client, const std::vector<site::NodeSpec>& old,
              const Progress& progress)
-      : change_client_(change_client), site_(*change_client.site()), progress_(progress) {
+      : change_client_(change_client),
+        first_site_(change_client.site()),
+        site_(*first_site_),
+        progress_(progress),
+        is_all_old_(old.size() == site_.nodes.size()) {
     for (const site::NodeSpec& node : old) by_role_[node.role].push_back(node);
   }
 
   void run() {
+    for (const Role role : {Role::store, Role::estimator}) {
+      for (const site::NodeSpec& node : by_role_[role]) give_successor(node);
+    }
+    if (is_all_old_) await_second_readers();
     if (const std::set<StationId> once = read_once(plain_readers()); !once.empty()) {
       progress_(fmt::format(
           "these stations have one reader, and will lose the frames that come while it restarts: {}",
           fmt::join(once, " ")));
-    }
-    for (const Role role : {Role::store, Role::estimator}) {
-      for (const site::NodeSpec& node : by_role_[role]) give_successor(node);
     }
     try_one_store();
     const PlainReaders readers = plain_readers();
@@ -81,6 +91,26 @@ class SwitchOver {
     if (!after.value("older_up", false))
       throw Error("nothing was changed: install {} on {}, and run this again", version(), node.machine);
     progress_(fmt::format("{} is prepared", node.name));
+  }
+
+  // Only a try shows whether a device takes two clients.
+  void await_second_readers() {
+    const auto [given, from] = give_second_paths(change_client_, read_once(plain_readers()));
+    if (given.empty()) return;
+    progress_(fmt::format("giving {} stations a second reader for now", given.size()));
+    std::this_thread::sleep_for(from - wall_clock());
+    const grid::ModelPtr model = site_.model_at(site_.slot_at(wall_clock()));
+    const Duration began = net::steady_clock();
+    for (Duration lacked_at = began; net::steady_clock() - lacked_at < second_reader_lasts;) {
+      for (const StationId station : read_once(plain_readers())) {
+        const bool is_publisher =
+            devices::publisher_at(model->stations[model->find_station(station)].address).has_value();
+        const Duration patience = is_publisher ? wire::PrepareModel::patience : device_patience;
+        if (given.contains(station) && net::steady_clock() - began < patience)
+          lacked_at = net::steady_clock();
+      }
+      std::this_thread::sleep_for(250ms);
+    }
   }
 
   // Shows that the new program opens a store's disk, while the site can still do without it.
@@ -163,9 +193,11 @@ class SwitchOver {
     }
   }
 
-  const changes::ChangeClient& change_client_;
+  changes::ChangeClient& change_client_;
+  site::SitePtr first_site_;  // Its nodes stay the same.
   const site::Site& site_;
   const Progress& progress_;
+  bool is_all_old_;  // Otherwise the site may be unable to take a change.
   std::map<Role, std::vector<site::NodeSpec>> by_role_;
   std::map<std::string, node::Session> sessions_;
   std::set<std::string> connected_;  // Whose sessions have carried no request yet.
@@ -173,7 +205,7 @@ class SwitchOver {
 
 }  // namespace
 
-void switch_over(const changes::ChangeClient& change_client, const std::vector<site::NodeSpec>& old,
+void switch_over(changes::ChangeClient& change_client, const std::vector<site::NodeSpec>& old,
                  const Progress& progress) {
   SwitchOver(change_client, old, progress).run();
 }

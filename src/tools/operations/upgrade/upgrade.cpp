@@ -6,6 +6,7 @@
 #include "node/status_links.hpp"
 #include "operations/access/bundles.hpp"
 #include "operations/models/model_changes.hpp"
+#include "operations/upgrade/second_readers.hpp"
 #include "operations/upgrade/switch_over.hpp"
 #include "site/exact_phasors.hpp"
 #include "site/folder.hpp"
@@ -27,8 +28,9 @@ std::vector<std::string> nodes_where(const site::Site& site, const std::vector<j
   return names;
 }
 
-void replace_earlier_programs(const changes::ChangeClient& change_client, const Progress& progress) {
-  const site::Site& site = *change_client.site();
+void replace_earlier_programs(changes::ChangeClient& change_client, const Progress& progress) {
+  const site::SitePtr at_first = change_client.site();
+  const site::Site& site = *at_first;
   const std::vector<json> answers = node::query_status(site, site.nodes, change_client.tls());
   const auto down = nodes_where(site, answers, [](const json& answer) { return answer.contains("error"); });
   if (!down.empty()) {
@@ -96,6 +98,7 @@ void upgrade(changes::ChangeClient& change_client, const std::string& note, cons
         describe_waiting_models(*change_client.site(), change_client.site()->slot_at(wall_clock())),
         progress);
   }
+  take_back_second_paths(change_client, progress);
   const site::Site& site = *change_client.site();
   std::vector<json> answers;
   wait_until_no(
