@@ -294,7 +294,7 @@ class Lab(ExitStack):
         meters = {station: meter for meter in made for station in meter.stations}
         tables = circuit.write(self.folder / "model", case=case, columns=lambda station: {
             "address": "" if station in by_agent else addresses.get(station, meters[station].address),
-            "paths": paths,
+            "paths": paths[station] if isinstance(paths, dict) else paths,
             "rate": meters[station].rate, "concentrators": "concentrator-1 concentrator-2 concentrator-3"})
         site = Site(self, *tables, *options, **settings)
         site.meters = meters

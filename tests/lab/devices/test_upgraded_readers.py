@@ -8,7 +8,7 @@ from circuit import chain
 from devices.test_absent_concentrators import await_only_reader
 from devices.test_devices import CONFIGURATION_CHANGING, always, never, promise_archived
 from harness import BINARY, wait_for
-from lab import built, edit_rows, let_pass, next_second
+from lab import built, let_pass, next_second
 
 
 def test_an_upgrade_loses_no_frame_of_an_agent_or_of_a_device_that_takes_two_clients(lab, monkeypatch):
@@ -18,12 +18,9 @@ def test_an_upgrade_loses_no_frame_of_an_agent_or_of_a_device_that_takes_two_cli
     program = lab.folder / "meridian"
     shutil.copy(built("released/0.5.0/build/meridian"), program)
     monkeypatch.setattr("harness.BINARY", program)
-    site = lab.wired(chain(4), apart=[2, 4], by_agent=[3])
+    site = lab.wired(chain(4), apart=[2, 4], by_agent=[3], paths={1: 2, 2: 1, 3: 2, 4: 1})
     site.up()
     site.wait_ready()
-    site.stage("lone", lambda model: edit_rows(
-        model / "stations.csv", lambda row: {"paths": 1} if row["station"] in ("2", "4") else {}))
-    site.run("model activate", "lone")
     wait_for(lambda: readers_of(2) == readers_of(4) == 1, "one reader")
     site.meters[2].clients_max = 1
     site.let_be_saved(1, 1, 2, 3, 4)

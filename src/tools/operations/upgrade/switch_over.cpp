@@ -43,7 +43,11 @@ class SwitchOver {
     for (const Role role : {Role::store, Role::estimator}) {
       for (const site::NodeSpec& node : by_role_[role]) give_successor(node);
     }
-    if (is_all_old_) await_second_readers();
+    try {
+      if (is_all_old_) await_second_readers();
+    } catch (const Error& error) {
+      progress_(fmt::format("no station gets a second reader: {}", error.what()));
+    }
     if (const std::set<StationId> once = read_once(plain_readers()); !once.empty()) {
       progress_(fmt::format(
           "these stations have one reader, and will lose the frames that come while it restarts: {}",
