@@ -70,3 +70,7 @@ The first classifier asked whether a verdict rests on time spent in the link by 
 ## What it costs
 
 A clock that is 1 to 9 whole seconds behind was unusable, and is now `late`, so `trend` uses it and counts it. A frame that an agent disputed before a reboot is `time unconfirmed` even where its device was wrong.
+
+## One place for a frame that is far ahead
+
+A drill found 102 frames of an agent twice in the archive. Its device was 100 s ahead, so they had been filed by their birth. A reload resent them over 40 s later, when their stamps had come within a minute, and they were filed by those too. The choice now goes by the lead at birth, which no wait changes. A station that tells no ages has no such lead, and a concentrator whose clock no stations confirm still files only by stamps.

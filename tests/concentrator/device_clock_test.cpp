@@ -36,6 +36,7 @@ struct Trial : Region {
       const wire::FrameTiming timing = wire::timing_in(record.delay_ms);
       const Bytes frame(record.frame.begin(), record.frame.end());
       if (record.station == 1) first_delays_ms.try_emplace(record.slot, timing.delay_ms);
+      filed_in[frame].insert(record.slot);
       if (timing.is_moved) moved[frame].insert(record.slot);
       (timing.is_disputed() ? marked : unmarked).insert(frame);
       judged[timing.quality].insert(frame);
@@ -85,7 +86,7 @@ struct Trial : Region {
   std::map<TimeQuality, std::set<Bytes>> judged;  // By any copy.
   std::map<Bytes, std::uint16_t> holding_codes;   // Of the copy that an export gives.
   std::map<Bytes, Slot> made_in;
-  std::map<Bytes, std::set<Slot>> moved;
+  std::map<Bytes, std::set<Slot>> filed_in, moved;
   std::map<Slot, int> first_delays_ms;
 };
 
@@ -457,6 +458,23 @@ TEST(DeviceClock, FramesWhoseStampsNoArchiveTakesAreFiledByWhenTheyWereMade) {
         ASSERT_TRUE(!timed || slots == std::set{trial.made_in[frame]});
     }
   }
+}
+
+// Or one whose receipt was lost would be archived twice: by its birth, and later by its stamp.
+TEST(DeviceClock, AFrameIsFiledInOnePlaceHoweverLateItIsResent) {
+  Trial trial(true, 3);
+  trial.run_with_clock(70s, 2s);
+  for (const int index : {0, 1, 2})
+    trial.world.cut(trial.concentrator(index), *trial.hosts[Role::station][0]);
+  trial.world.run_for(500ms);
+  trial.station(1).measuring = false;
+  trial.cut_uplink();
+  for (const int index : {0, 1, 2}) trial.concentrator(index).disconnect({Role::station, 1});
+  trial.world.run_for(20s);
+  trial.world.mend_all();
+  trial.world.run_for(65s);
+  trial.expect_true_verdicts();
+  for (const Bytes& frame : trial.wrong) ASSERT_EQ(trial.filed_in[frame], std::set{trial.made_in[frame]});
 }
 
 TEST(DeviceClock, FramesThatAreTooOldWaitUntilMostStationsAgreeWithTheClock) {

@@ -104,7 +104,10 @@ TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duratio
   // This verdict can overrule the other path's, so a concentrator whose clock may be wrong must not give it.
   const bool has_seen_its_company = clock.stations > 0 || delay > company_seen_within;
   const bool may_judge = clock.is_sure && (verdict.seems_far || (clock.is_exact && has_seen_its_company));
-  verdict.timing.is_moved = may_judge && is_out_of_reach && (clock.is_confirmed || !frame.can_be_resent);
+  // Its stamp comes within reach as it waits, but an earlier copy may have gone by its birth.
+  const bool was_out_of_reach = age.most && !age.by_proven_time && verdict.lead > early_resent_max;
+  verdict.timing.is_moved =
+      may_judge && (is_out_of_reach || was_out_of_reach) && (clock.is_confirmed || !frame.can_be_resent);
   if (verdict.timing.is_moved) {
     verdict.route = Route::by_birth;
   } else if (!may_judge || is_early || is_out_of_reach) {
