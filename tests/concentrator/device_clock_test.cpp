@@ -3,7 +3,6 @@
 #include "archive/messages.hpp"
 #include "concentrator/region.hpp"
 #include "concentrator/timing/verdict.hpp"
-#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -37,6 +36,7 @@ struct Trial : Region {
       const wire::FrameTiming timing = wire::timing_in(record.delay_ms);
       const Bytes frame(record.frame.begin(), record.frame.end());
       if (record.station == 1) first_delays_ms.try_emplace(record.slot, timing.delay_ms);
+      filed_in[frame].insert(record.slot);
       if (timing.is_moved) moved[frame].insert(record.slot);
       (timing.is_disputed() ? marked : unmarked).insert(frame);
       judged[timing.quality].insert(frame);
@@ -86,7 +86,7 @@ struct Trial : Region {
   std::map<TimeQuality, std::set<Bytes>> judged;  // By any copy.
   std::map<Bytes, std::uint16_t> holding_codes;   // Of the copy that an export gives.
   std::map<Bytes, Slot> made_in;
-  std::map<Bytes, std::set<Slot>> moved;
+  std::map<Bytes, std::set<Slot>> filed_in, moved;
   std::map<Slot, int> first_delays_ms;
 };
 
@@ -460,6 +460,23 @@ TEST(DeviceClock, FramesWhoseStampsNoArchiveTakesAreFiledByWhenTheyWereMade) {
   }
 }
 
+// Or one whose receipt was lost would be archived twice: by its birth, and later by its stamp.
+TEST(DeviceClock, AFrameIsFiledInOnePlaceHoweverLateItIsResent) {
+  Trial trial(true, 3);
+  trial.run_with_clock(70s, 2s);
+  for (const int index : {0, 1, 2})
+    trial.world.cut(trial.concentrator(index), *trial.hosts[Role::station][0]);
+  trial.world.run_for(500ms);
+  trial.station(1).measuring = false;
+  trial.cut_uplink();
+  for (const int index : {0, 1, 2}) trial.concentrator(index).disconnect({Role::station, 1});
+  trial.world.run_for(20s);
+  trial.world.mend_all();
+  trial.world.run_for(65s);
+  trial.expect_true_verdicts();
+  for (const Bytes& frame : trial.wrong) ASSERT_EQ(trial.filed_in[frame], std::set{trial.made_in[frame]});
+}
+
 TEST(DeviceClock, FramesThatAreTooOldWaitUntilMostStationsAgreeWithTheClock) {
   Trial trial(true, 2);
   trial.run_with_clock(-std::chrono::weeks{1024}, 5s);
@@ -537,7 +554,7 @@ TEST(DeviceClock, FramesWithNoTimingAreNotBlamedForALinkThatStallsBeforeItsFirst
   trial.expect_true_verdicts();
 }
 
-TEST(DeviceClock, DISABLED_FramesWithNoTimingAreNotBlamedForALinkThatStallsAfterASilence) {
+TEST(DeviceClock, FramesWithNoTimingAreNotBlamedForALinkThatStallsAfterASilence) {
   Trial trial(false, 3);
   trial.station(1).datagrams_blocked = true;
   trial.world.run_for(5s);
@@ -549,7 +566,6 @@ TEST(DeviceClock, DISABLED_FramesWithNoTimingAreNotBlamedForALinkThatStallsAfter
   trial.world.mend_all();
   trial.world.run_for(8s);
   trial.expect_all_acknowledged(1);
-  PROMISE();
   EXPECT_EQ(trial.marked.size(), 0U);
 }
 
@@ -612,11 +628,13 @@ TEST(DeviceClock, OneThatIsOffIsBlamedByATimeThatStationsHaveBorneOut) {
   }
 }
 
-// The cluster's clock steps a little either way at any time, stations fall silent, and uplinks are cut.
+// The cluster's clock steps a little either way at any time, stations fall silent, and uplinks are cut. No
+// clock is ever far off.
 TEST(DeviceClock, NoVerdictClaimsMoreThanIsShown) {
-  for (int seed = 0; seed < 8; ++seed) {
+  for (int seed = 0; seed < 16; ++seed) {
     SCOPED_TRACE(seed);
-    Trial trial(seed % 2 == 0, 3);
+    Trial trial(seed % 2 == 0 && seed < 8, 3);
+    trial.station(1).datagrams_blocked = seed >= 12;
     std::mt19937 random(seed);
     Duration clusters_error{};
     for (int round = 0; round < 6; ++round) {
@@ -624,7 +642,7 @@ TEST(DeviceClock, NoVerdictClaimsMoreThanIsShown) {
       trial.step_clusters_clocks(error - std::exchange(clusters_error, error));
       if (random() % 3 == 0) {
         for (const StationId id : {1, 2, 3}) trial.station(id).measuring = false;
-        trial.world.run_for(1s * (random() % 8));
+        trial.world.run_for(1s * (random() % (seed < 8 ? 8 : 30)));
         for (const StationId id : {1, 2, 3}) trial.station(id).measuring = true;
       }
       if (random() % 3 == 0) {
@@ -637,10 +655,10 @@ TEST(DeviceClock, NoVerdictClaimsMoreThanIsShown) {
       trial.world.run_for(4s);
     }
     trial.expect_all_acknowledged(1);
-    const auto is_blamed_for_a_lead = [](const auto& entry) {
-      return entry.second == wire::code_of_early_stamp;
+    const auto is_blamed = [](const auto& entry) {
+      return wire::timing_in(entry.second).quality == TimeQuality::wrong;
     };
-    EXPECT_EQ(std::ranges::count_if(trial.holding_codes, is_blamed_for_a_lead), 0);
+    EXPECT_EQ(std::ranges::count_if(trial.holding_codes, is_blamed), 0);
     const auto is_good = [&](const Bytes& frame) {
       return wire::timing_in(trial.holding_codes[frame]).quality == TimeQuality::good;
     };
