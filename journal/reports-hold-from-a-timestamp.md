@@ -52,6 +52,12 @@ Marked estimates can still go back when no estimator is sure and they hear the s
 - A slow store merged two versions of one entry in a sync, and gave that entry the later time. Another switch's later report then held before the earlier one, in a state that the grid never had. All versions of such a sync now hold from one time.
 - Only stores that have caught up may promise, even on a site that has never had a report. Before, one old disk could hide a site's first report. But a site that is founded with a machine down never caught up, so four blank disks now count as caught up.
 
+## Which clock may date a report
+
+A tester found two ways for a wrong clock to hold a switch in a wrong position, unmarked. A gateway that booted alone, ten minutes ahead, kept a report that it couldn't save. The stores later put its date back to their present, so it outranked a newer one. And after all machines booted two hours ahead, one report outranked every other for two hours.
+
+A gateway now dates nothing until three nodes have backed its time once, or it has had an estimate. Until then it takes only reports that bring a time which isn't ahead, and no heartbeat. We considered having the stores drop reports from the future, but that misses the second case, where their clocks are as wrong. The cost is that a site which has never heard a station refuses reports with no time.
+
 ## What it costs
 
 A report takes 0.6 to 0.7 s in place of about 0.1. A trip and its reclosing within one tenth of a second show only as closed.

@@ -218,6 +218,7 @@ class Subscription::Links {
         clock_.forget_if_old(link.gateway.name, link.last_heard);
         sample_clock(link, decode<wire::Welcome>(message).now);
         link.welcomed = true;
+        if (link.channel->is_local()) is_time_unproven_ = false;  // Unless it says so next.
         link.on_trial_since = link.last_heard;
         return;
       case wire::TimeUnproven::kind:
@@ -524,7 +525,8 @@ class Subscription::Links {
   }
 
   // After a clock that was far ahead has been put right, the next record would not be due for as long.
-  // Estimates are repeated only on the word of two clocks.
+  // Estimates are repeated only on the word of two clocks. A gateway's own feeds share its clock, and end
+  // when that steps back, so they repeat none.
   void return_from_the_future(Duration steady) {
     if (!merger_.next_slot()) return;
     const Instant limit =
@@ -532,7 +534,9 @@ class Subscription::Links {
     // Gateways' clocks also seem to step back when their messages are read late. Our own doesn't.
     if (now() >= limit || own_clock() >= limit) return;
     const Slot present = site_->settings.rate.at_or_after(now());
-    if (merger_.last_estimate() >= present && clock_.count_before(limit, own_clock(), steady) < 2) return;
+    if (merger_.last_estimate() >= present &&
+        (on_local_restart_ || clock_.count_before(limit, own_clock(), steady) < 2))
+      return;
     start_over(now());
   }
 
@@ -785,8 +789,8 @@ class Subscription::Links {
   Duration last_bundle_look_{};
   Duration last_read_ = started_;
   Duration stuck_since_ = started_;  // The record that is due has been late since then.
+  bool is_time_unproven_ = options_.local_door != nullptr;  // Until the first estimate, at the latest.
   // A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
-  bool is_time_unproven_ = false;  // Until the first estimate.
   bool was_served_ = options_.from_slot > 0;
   std::set<std::string> refusers_;
   std::optional<std::uint64_t> refused_at_changes_;  // How many the best informed of them knew of.

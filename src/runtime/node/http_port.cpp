@@ -42,6 +42,14 @@ void HttpPort::note_cut_off(bool is_cut_off) {
   });
 }
 
+void HttpPort::note_machine_lead(Duration lead) {
+  if (!frontend_ || (told_lead_ && abs(lead - *told_lead_) < 5ms)) return;
+  told_lead_ = lead;
+  thread_.loop().post([this, lead] {
+    if (frontend_) frontend_->on_machine_lead(lead);
+  });
+}
+
 void HttpPort::serve(const std::shared_ptr<net::HttpExchange>& exchange) {
   const auto& peer = exchange->peer;
   const bool allowed = site_->trial

@@ -14,6 +14,8 @@ class Frontend {
   virtual void on_request(const std::shared_ptr<net::HttpExchange>& exchange) = 0;
   virtual void on_site(site::SitePtr site) = 0;
   virtual void on_cut_off(bool /*is_cut_off*/) {}  // See Host::note_cut_off.
+  // This machine's clock over the cluster's time. The first call comes once three other nodes back that time.
+  virtual void on_machine_lead(Duration /*lead*/) {}
 };
 
 using MakeFrontend =
@@ -30,6 +32,7 @@ class HttpPort {
 
   void adopt_site(site::SitePtr site);
   void note_cut_off(bool is_cut_off);
+  void note_machine_lead(Duration lead);
 
  private:
   void serve(const std::shared_ptr<net::HttpExchange>& exchange);
@@ -39,6 +42,7 @@ class HttpPort {
   net::LoopThread thread_{"http", Precedence::low};
   std::optional<net::HttpServer> server_;
   std::unique_ptr<Frontend> frontend_;
+  std::optional<Duration> told_lead_;  // Only the node's thread uses it.
 };
 
 }  // namespace meridian::node

@@ -47,6 +47,7 @@ class Mesh {
   void note_stations_time(StationsTime time) { clock_.note(time); }
   [[nodiscard]] bool time_has_witness() const { return clock_.has_witness(); }
   [[nodiscard]] bool time_is_proven() const { return clock_.is_proven(); }
+  [[nodiscard]] bool time_is_tentative() const { return clock_.is_tentative(); }
   [[nodiscard]] Duration unslewed_time() const { return unslewed_.now(); }
   [[nodiscard]] bool time_is_in_doubt() const { return clock_.is_in_doubt(unslewed_.now()); }
   [[nodiscard]] const Identity* identity_of(Peer peer) const;

@@ -139,7 +139,10 @@ class ProcessHost final : public Host {
 
   void wake() {
     wake_time_.reset();
-    node_->on_wake(mesh_.now());
+    const Instant now = mesh_.now();
+    was_time_backed_ = was_time_backed_ || !mesh_.time_is_tentative();
+    if (was_time_backed_) http_.note_machine_lead(wall_clock() - now);
+    node_->on_wake(now);
   }
 
   [[nodiscard]] nlohmann::json status() const {
@@ -165,6 +168,7 @@ class ProcessHost final : public Host {
   net::Loop loop_;
   net::Timer wake_timer_;
   std::optional<Instant> wake_time_;
+  bool was_time_backed_ = false;
   Mesh mesh_;
   HttpPort http_;
   std::unique_ptr<Disk> disk_;

@@ -102,6 +102,7 @@ class Frontend final : public node::Frontend {
   }
 
   void on_cut_off(bool is_cut_off) override { is_cut_off_ = is_cut_off; }
+  void on_machine_lead(Duration lead) override { machine_lead_ = lead; }
 
  private:
   // All buses of some cells, and the streams that need just those.
@@ -280,7 +281,9 @@ class Frontend final : public node::Frontend {
                       "this token has expired: an administrator can renew it with `meridian user renew`");
     exchange->admit();
     Request request{site_, *user, exchange->query, std::move(exchange->body)};
-    if (monitor_) request.asked_at = monitor_->now();
+    if (machine_lead_) request.asked_at = wall_clock() - *machine_lead_;
+    if (monitor_ && (has_had_estimate_ || !machine_lead_)) request.asked_at = monitor_->now();
+    request.is_time_backed = machine_lead_ || has_had_estimate_;
     request.may_have_waited = exchange->may_have_waited();
     if (request.asked_at) request.machine_lead = wall_clock() - *request.asked_at;
     const std::string call = exchange->method + " " + exchange->path;
@@ -395,6 +398,7 @@ class Frontend final : public node::Frontend {
 
   void observe(const client::Estimate& estimate) {
     timeliness_.add(estimate, monitor_->now());
+    has_had_estimate_ = true;
     if (monitored_ != own_cells()) remonitor_.start_in(0ms);
     if (!incident_log_) return;  // Incidents cross groups.
     slow_stations_.note(estimate);
@@ -412,7 +416,8 @@ class Frontend final : public node::Frontend {
   Origins origins_{*site_};
   std::string name_;
   site::GroupId group_;
-  bool is_cut_off_ = false;
+  bool is_cut_off_ = false, has_had_estimate_ = false;
+  std::optional<Duration> machine_lead_;
   net::TlsPtr tls_;
   std::shared_ptr<net::LocalDoor> door_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // What the watch has posted can outlast it.

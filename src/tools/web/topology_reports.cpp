@@ -231,10 +231,16 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
     throw HttpError(503,
                     "nothing was saved, as this gateway stood still and can't date the reports: send the "
                     "present positions again");
+  // A report that is dated ahead outranks all that really follow it, and one that is dated back is lost.
+  if (!request.is_time_backed && (is_dated_by_arrival || outcome["ahead_of_clock"] != 0 || word.ends_feed))
+    throw HttpError(
+        503,
+        "nothing was saved, as this gateway can't date reports until the estimators and a station "
+        "have borne out its time: send the present positions again");
   const site::ChangePtr restore = request.site->history ? request.site->history->epoch : nullptr;
   if (restore || word.ends_feed) require_reading(stores);
-  const bool vouches = word.stale_after > 0s && !request.may_have_waited;
-  const bool is_a_feeder = word.stale_after > 0s || body.contains("feeder");
+  const bool vouches = word.stale_after > 0s && !request.may_have_waited && request.is_time_backed;
+  const bool is_a_feeder = request.is_time_backed && (word.stale_after > 0s || body.contains("feeder"));
   const bool has_read = stores.await_first_reading(is_a_feeder && !vouches ? saving_patience : 0s);
   const std::vector<switching::Report> heartbeats = heartbeats_of_user(stores, word.heartbeat);
   const auto own = std::ranges::find(heartbeats, word.heartbeat, &switching::Report::point);

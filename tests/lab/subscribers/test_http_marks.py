@@ -2,6 +2,7 @@
 
 import json
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from harness import wait_for
@@ -49,3 +50,21 @@ def test_an_http_stream_does_not_mark_the_skips_of_a_proven_time(lab):
     site.kill(*site.role("estimator"))
     skips = wait_for(lambda: [one for one in records if one["type"] == "skipped"], "a skip")
     assert not any("time_unproven" in one for one in skips)
+
+
+def test_an_http_stream_marks_its_own_skips_while_its_gateway_serves_nobody(lab):
+    site = lab.wired()
+    set_ahead = site.give_clocks(*site.nodes)
+    site.begin()
+    api = Api(site)
+    site.kill(*site.nodes)
+    set_ahead(7200)
+    site.launch(*site.nodes)
+
+    def dial():
+        with suppress(OSError):
+            return (got := api.open("live")).status == 200 and got
+
+    records = site.stream(wait_for(dial, "a stream"))
+    future = wait_for(lambda: [one for one in firsts(records) if time_of(one) > time.time() + 60], "a skip")
+    promise(all(one.get("time_unproven") for one in future), "it skips future timestamps with no mark")
