@@ -92,6 +92,7 @@ struct OpenSlot {
   std::vector<NodeId> unheard;
   bool recalled = false;
 
+  bool stands_in = false;  // We began to read it from third place in its line, or later.
   bool absences_noted = false;
   Attendance solved_ahead = Attendance::partial;
 

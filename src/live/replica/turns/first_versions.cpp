@@ -27,6 +27,10 @@ constexpr Duration solve_memory = 1s;
 constexpr std::size_t eager_buses_max = 900;
 constexpr Duration eager_solve_max = 8ms;
 
+// To stand in from third place or later has the concentrators send several slots, and a slot read and solved,
+// just when the cell is short of time. After doing that for nothing, a replica leaves it to others this long.
+constexpr Duration standing_in_rest = 2s;
+
 // A running mean that one stall can't throw far.
 void follow(Duration& typical, Duration sample) {
   typical += (std::clamp<Duration>(sample, 0us, 2 * typical + 10ms) - typical) / 4;
@@ -63,7 +67,7 @@ FirstVersions::Duty FirstVersions::duty(Slot slot, int place) const {
 
 // Where all are slow, the steps grow with the work, so that it isn't done five times; but not so far that the
 // third has no time left to ask for the frames, check them and solve.
-Instant FirstVersions::overdue_at(Slot slot, int place) const {
+Instant FirstVersions::planned_start(Slot slot, int place) const {
   const Duration round_trip = member_.peers().round_trip();
   const Instant expected = intake_.latest_close(slot) + round_trip;
   const Instant last_start =
@@ -73,6 +77,17 @@ Instant FirstVersions::overdue_at(Slot slot, int place) const {
   // Those that would start too late start together, with time for slower work than usual.
   return std::min(expected + std::max(place - 1, 1) * step,
                   std::max(expected + timetable_step, last_start - typical_solve_));
+}
+
+// The slower the solves, the earlier the timetable must begin, and in the end that is before the proposer can
+// have finished. So where work is dear, those ahead that are heard first get the time that we would need.
+Instant FirstVersions::overdue_at(Slot slot, int place) const {
+  const Instant planned = planned_start(slot, place);
+  if (typical_solve_ <= eager_solve_max) return planned;
+  const bool rests = place >= holders && member_.watch().steady() < rests_until_;
+  const Instant fair = rests ? settings_.rate.time_of(slot) + settings_.deadline
+                             : intake_.latest_close(slot) + typical_solve_ * 3 / 2;
+  return fair > planned && member_.line().awaited_ahead(slot) > 0 ? fair : planned;
 }
 
 Instant FirstVersions::start_time(Slot slot, int place) const {
@@ -164,9 +179,13 @@ bool FirstVersions::waits_as_twin(Slot slot, const OpenSlot& open) const {
          member_.line().awaited_ahead(slot) > 0;
 }
 
-bool FirstVersions::has_waited(const OpenSlot& open) const {
+// It counts from our own close, as frames that were late here were most likely late at the proposer too.
+bool FirstVersions::has_waited(Slot slot, const OpenSlot& open) const {
   if (!open.closed_at) return false;
-  const Instant until = *open.closed_at + typical_solve_ + member_.voter().patience() + twin_wait_.margin();
+  const Instant last_chance = settings_.rate.time_of(slot) + settings_.deadline - finishing_lead -
+                              typical_solve_ * 3 / 2 - 2 * member_.peers().round_trip() - timetable_step / 2;
+  const Instant until =
+      std::min(*open.closed_at + typical_solve_ + member_.voter().patience() + twin_wait_.margin(), last_chance);
   if (member_.now() < until) member_.wake_by(until);
   return member_.now() >= until;
 }
@@ -245,7 +264,10 @@ void FirstVersions::plan() {
     if (!admitted) continue;
     // Promises void the round of whoever is ahead, so only the proposer gathers them early.
     if (ours == 0) member_.voter().prepare({slot, 1});
-    if (OpenSlot& open = intake_.open(slot); reads) intake_.read(slot, open);
+    OpenSlot& open = intake_.open(slot);
+    if (!reads) continue;
+    open.stands_in |= !is_read && ours >= holders;
+    intake_.read(slot, open);
   }
   std::uint8_t turns = 0;
   for (int turn = 0; turn < wire::feed_turns; ++turn) turns |= (wanted_until_[turn] > steady) << turn;
@@ -271,7 +293,8 @@ void FirstVersions::advance() {
       recollection_.on_closed(*open.model, open.readings->so_far());
     if (!awaits_solve(slot, open)) continue;
     const Duty ours = duty(slot, place(slot));
-    if (ours == Duty::twin && waits_as_twin(slot, open) && !has_waited(open)) continue;
+    if ((ours == Duty::twin || place(slot) == 1) && waits_as_twin(slot, open) && !has_waited(slot, open))
+      continue;
     if (ours != Duty::turn && yields_to_our_turn(slot)) continue;
     if (ours < chosen_duty && open.closed_at) {
       if (awaits_last_words(slot, open)) continue;
@@ -313,7 +336,7 @@ void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::
   if (!value.record) return advance();
   if (const auto found = slots_.find(key.slot); found != slots_.end() && found->second.solved_version == 1) {
     const int ahead = member_.line().awaited_ahead(key.slot);
-    const bool waited = ahead == 1 && waits_as_twin(key.slot, found->second) && has_waited(found->second);
+    const bool waited = ahead == 1 && waits_as_twin(key.slot, found->second) && has_waited(key.slot, found->second);
     member_.voter().offer(key, value, waited || is_ours_to_propose(key.slot) ? 0 : ahead);
     found->second.solved_at = member_.now();
   }
@@ -333,6 +356,11 @@ void FirstVersions::on_decided(Slot slot, const OpenSlot& open, bool ours) {
                                   member_.peers().round_trip()) {
     if (can_spare_a_replica(slot)) member_.note_win(slot);
     if (place(slot) > 0) twin_wait_.note_win(member_.watch().steady());
+  }
+  if (!ours && place(slot) == 1) twin_wait_.note_loss();
+  if (!ours && open.stands_in) {
+    rests_until_ = member_.watch().steady() + standing_in_rest;
+    wanted_until_[slot % wire::feed_turns] = {};
   }
   if (open.closed_at && place(slot) == 1 && waits_as_twin(slot, open))
     twin_wait_.note_proposal(open.solved_version > 0, typical_solve_);

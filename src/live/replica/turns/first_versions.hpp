@@ -45,6 +45,7 @@ class FirstVersions {
 
   [[nodiscard]] int place(Slot slot) const { return member_.line().place(slot); }
   [[nodiscard]] Duty duty(Slot slot, int place) const;
+  [[nodiscard]] Instant planned_start(Slot slot, int place) const;
   [[nodiscard]] Instant overdue_at(Slot slot, int place) const;
   [[nodiscard]] Instant start_time(Slot slot, int place) const;
   [[nodiscard]] bool has_time_as_twin(Slot slot) const;
@@ -57,7 +58,7 @@ class FirstVersions {
   [[nodiscard]] bool is_given_up(Slot slot) const { return member_.given_up().includes(slot); }
   [[nodiscard]] bool is_ours_to_propose(Slot slot) const;
   [[nodiscard]] bool waits_as_twin(Slot slot, const OpenSlot& open) const;
-  [[nodiscard]] bool has_waited(const OpenSlot& open) const;
+  [[nodiscard]] bool has_waited(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] bool awaits_last_words(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] Duration time_queued(Slot slot, const OpenSlot& open) const;
   void govern();
@@ -78,6 +79,7 @@ class FirstVersions {
   Slot judged_through_ = 0;  // Whether each was missed.
   Duration solve_began_at_{};
   Duration typical_solve_{};
+  Duration rests_until_{};  // From standing in. Steady.
   std::array<Duration, wire::feed_turns> wanted_until_{};
 
   StageTime frames_time_;
