@@ -28,7 +28,8 @@ constexpr std::size_t eager_buses_max = 900;
 constexpr Duration eager_solve_max = 8ms;
 
 // To stand in from third place or later has the concentrators send several slots, and a slot read and solved,
-// just when the cell is short of time. After doing that for nothing, a replica leaves it to others this long.
+// just when the cell is short of time. After doing that for nothing, a replica puts it off to the last
+// moment for this long.
 constexpr Duration standing_in_rest = 2s;
 
 // A running mean that one stall can't throw far.
@@ -65,13 +66,17 @@ FirstVersions::Duty FirstVersions::duty(Slot slot, int place) const {
   return member_.now() >= overdue_at(slot, place) ? Duty::overdue : Duty::twin;
 }
 
+Instant FirstVersions::last_start_for(Slot slot, Duration work) const {
+  return settings_.rate.time_of(slot) + settings_.deadline - finishing_lead - work -
+         2 * member_.peers().round_trip();
+}
+
 // Where all are slow, the steps grow with the work, so that it isn't done five times; but not so far that the
 // third has no time left to ask for the frames, check them and solve.
 Instant FirstVersions::planned_start(Slot slot, int place) const {
   const Duration round_trip = member_.peers().round_trip();
   const Instant expected = intake_.latest_close(slot) + round_trip;
-  const Instant last_start =
-      settings_.rate.time_of(slot) + settings_.deadline - finishing_lead - 2 * (round_trip + typical_solve_);
+  const Instant last_start = last_start_for(slot, 2 * typical_solve_);
   const Duration step =
       std::max(timetable_step, std::min<Duration>(2 * typical_solve_, last_start - expected));
   // Those that would start too late start together, with time for slower work than usual.
@@ -85,8 +90,9 @@ Instant FirstVersions::overdue_at(Slot slot, int place) const {
   const Instant planned = planned_start(slot, place);
   if (typical_solve_ <= eager_solve_max) return planned;
   const bool rests = place >= holders && member_.watch().steady() < rests_until_;
-  const Instant fair = rests ? settings_.rate.time_of(slot) + settings_.deadline
-                             : intake_.latest_close(slot) + typical_solve_ * 3 / 2;
+  const Instant close = intake_.latest_close(slot);
+  const Instant fair = rests ? std::max(close + 2 * typical_solve_, last_start_for(slot, typical_solve_ * 5 / 2))
+                             : close + typical_solve_ * 3 / 2;
   return fair > planned && member_.line().awaited_ahead(slot) > 0 ? fair : planned;
 }
 
@@ -182,8 +188,7 @@ bool FirstVersions::waits_as_twin(Slot slot, const OpenSlot& open) const {
 // It counts from our own close, as frames that were late here were most likely late at the proposer too.
 bool FirstVersions::has_waited(Slot slot, const OpenSlot& open) const {
   if (!open.closed_at) return false;
-  const Instant last_chance = settings_.rate.time_of(slot) + settings_.deadline - finishing_lead -
-                              typical_solve_ * 3 / 2 - 2 * member_.peers().round_trip() - timetable_step / 2;
+  const Instant last_chance = last_start_for(slot, typical_solve_ * 3 / 2 + timetable_step / 2);
   const Instant until =
       std::min(*open.closed_at + typical_solve_ + member_.voter().patience() + twin_wait_.margin(), last_chance);
   if (member_.now() < until) member_.wake_by(until);

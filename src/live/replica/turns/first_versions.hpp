@@ -45,6 +45,7 @@ class FirstVersions {
 
   [[nodiscard]] int place(Slot slot) const { return member_.line().place(slot); }
   [[nodiscard]] Duty duty(Slot slot, int place) const;
+  [[nodiscard]] Instant last_start_for(Slot slot, Duration work) const;
   [[nodiscard]] Instant planned_start(Slot slot, int place) const;
   [[nodiscard]] Instant overdue_at(Slot slot, int place) const;
   [[nodiscard]] Instant start_time(Slot slot, int place) const;
