@@ -1,5 +1,6 @@
 #include "estimation/status/open_disputes.hpp"
 
+#include <atomic>
 #include <map>
 
 #include "estimation/full/weights.hpp"
@@ -63,8 +64,10 @@ struct OpenDisputes::Evidence {
 OpenDisputes::OpenDisputes(const Layout& layout, double model_error, Team& team)
     : layout_(layout),
       usual_(usual_problem(layout, model_error)),
-      solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
-      nearby_(layout) {
+      team_(team),
+      usual_solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
+      whole_solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
+      neighbourhoods_(team.threads(), Neighbourhood(layout)) {
   std::vector<Complex> voltages_pu = layout.usual_voltages_pu;
   voltages_pu.resize(layout.bus_count, 1);
   for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel)
@@ -102,24 +105,20 @@ std::vector<OpenDisputes::Trial> OpenDisputes::trials_for(std::span<const Channe
   return trials;
 }
 
-const solver::Solution& OpenDisputes::usual_solution() {
-  if (usual_solution_ == nullptr) usual_solution_ = &solver_.solve(usual_);
-  return *usual_solution_;
-}
-
 // The neighbourhood's rows as if every station were heard and sound.
-std::vector<Neighbourhood::Reading> OpenDisputes::heard_nearby(const Evidence& evidence) {
-  const solver::Solution& usual = usual_solution();
+std::vector<Neighbourhood::Reading> OpenDisputes::heard_in(const Neighbourhood& nearby,
+                                                           const Evidence& evidence) const {
+  const solver::Solution& usual = *usual_solution_;
   std::vector<Neighbourhood::Reading> readings;
-  readings.reserve(nearby_.rows().size());
-  for (const RowIndex row : nearby_.rows()) {
+  readings.reserve(nearby.rows().size());
+  for (const RowIndex row : nearby.rows()) {
     Neighbourhood::Reading& reading = readings.emplace_back();
     if (evidence.is_witness(row, layout_)) {
       reading.variance = evidence.problem.variances[row];
     } else if (usual.used[row] != 0) {
       reading.variance = usual_.variances[row];
     }
-    if (readings.size() > nearby_.own_rows()) continue;
+    if (readings.size() > nearby.own_rows()) continue;
     const Complex fitted_pu =
         layout_.rows->evaluate_at_nodes(row, evidence.solution.voltages_pu, evidence.usually_open);
     reading.fitted_pu = std::isnan(fitted_pu.real()) ? usual_.values_pu[row] : fitted_pu;
@@ -129,19 +128,20 @@ std::vector<Neighbourhood::Reading> OpenDisputes::heard_nearby(const Evidence& e
 
 // Too small a neighbourhood has a blunt yardstick, which anything would pass. So a pass counts only if the
 // rest of the grid would add little to the test, with the case's weights.
-void OpenDisputes::confirm_yardsticks(Trials& trials) {
-  const solver::Solution& usual = usual_solution();
+void OpenDisputes::confirm_yardsticks(Trials& trials, Neighbourhood& nearby) const {
+  const solver::Solution& usual = *usual_solution_;
   std::vector<FaultSize> sizes;
   for (std::size_t at = 0; at < trials.size(); ++at) {
     Trial& trial = *trials[at];
-    const double enough = nearby_variance_factor * size_on_whole_grid(trial, usual_, usual).variance;
+    const double enough =
+        nearby_variance_factor * size_on_whole_grid(trial, usual_, usual, usual_solver_).variance;
     if (trial.yardstick_variance > enough && sizes.empty()) {
       std::vector<Neighbourhood::Reading> readings;
-      for (const RowIndex row : nearby_.rows()) {
+      for (const RowIndex row : nearby.rows()) {
         readings.push_back({.variance = usual.used[row] != 0 ? usual_.variances[row] : solver::absent,
                             .fitted_pu = usual_.values_pu[row] - usual.residuals_pu[row]});
       }
-      sizes = nearby_.measure({trials.begin(), trials.end()}, readings, usual_.branch_open);
+      sizes = nearby.measure({trials.begin(), trials.end()}, readings, usual_.branch_open);
     }
     if (trial.yardstick_variance <= enough || sizes[at].variance <= enough)
       trial.outcome = Trial::Outcome::passed;
@@ -150,16 +150,16 @@ void OpenDisputes::confirm_yardsticks(Trials& trials) {
 }
 
 // For the trials of one station, or the one of a group. Leaves open those that need too much of the grid.
-void OpenDisputes::try_nearby(Trials trials, const Evidence& evidence) {
-  for (bool fits = nearby_.begin(trials.back()->stations); fits; fits = nearby_.grow()) {
-    std::vector<Neighbourhood::Reading> readings(nearby_.rows().size());
-    std::ranges::transform(nearby_.rows(), readings.begin(), [&](RowIndex row) -> Neighbourhood::Reading {
+void OpenDisputes::try_nearby(Trials trials, const Evidence& evidence, Neighbourhood& nearby) const {
+  for (bool fits = nearby.begin(trials.back()->stations); fits; fits = nearby.grow()) {
+    std::vector<Neighbourhood::Reading> readings(nearby.rows().size());
+    std::ranges::transform(nearby.rows(), readings.begin(), [&](RowIndex row) -> Neighbourhood::Reading {
       if (!evidence.is_witness(row, layout_)) return {};
       const Complex residual_pu = evidence.solution.residuals_pu[row];
       return {evidence.problem.variances[row], residual_pu, evidence.problem.values_pu[row] - residual_pu};
     });
     std::vector<FaultSize> sizes =
-        nearby_.measure({trials.begin(), trials.end()}, readings, evidence.problem.branch_open);
+        nearby.measure({trials.begin(), trials.end()}, readings, evidence.problem.branch_open);
     for (std::size_t at = 0; at < trials.size(); ++at) {
       trials[at]->size = sizes[at];
       if (is_cleared(sizes[at], trials[at]->sharpest_variance)) trials[at]->outcome = Trial::Outcome::passed;
@@ -167,21 +167,40 @@ void OpenDisputes::try_nearby(Trials trials, const Evidence& evidence) {
     std::erase_if(trials, Trial::is_decided);
     if (trials.empty()) return;
 
-    sizes = nearby_.measure({trials.begin(), trials.end()}, heard_nearby(evidence), evidence.usually_open);
+    sizes = nearby.measure({trials.begin(), trials.end()}, heard_in(nearby, evidence), evidence.usually_open);
     for (std::size_t at = 0; at < trials.size(); ++at) {
       trials[at]->yardstick_variance = sizes[at].variance;
       if (!trials[at]->passes()) trials[at]->outcome = Trial::Outcome::failed;
     }
     std::erase_if(trials, Trial::is_decided);
-    confirm_yardsticks(trials);
+    confirm_yardsticks(trials, nearby);
     if (trials.empty()) return;
   }
+}
+
+// A station's own trial follows those of its channels. The unvouched stations come last, and are too many.
+void OpenDisputes::try_all_nearby(std::vector<Trial>& trials, const Evidence& evidence) {
+  std::vector<Trials> batches;
+  Trials together;
+  for (Trial& trial : trials) {
+    together.push_back(&trial);
+    if (!trial.stations.empty()) batches.push_back(std::exchange(together, {}));
+  }
+  if (batches.empty()) return;
+  if (usual_solution_ == nullptr) usual_solution_ = &usual_solver_.solve(usual_);
+  // From the end, where the groups are, which take longest.
+  std::atomic<int> left = static_cast<int>(batches.size());
+  team_.run(std::min(team_.threads(), left.load()), [&](int thread) {
+    for (int batch = --left; batch >= 0; batch = --left)
+      try_nearby(std::move(batches[batch]), evidence, neighbourhoods_[thread]);
+  });
 }
 
 // An error e·h in the readings has the weight P = hᴴWh − gᴴCg, where g = HᴴWh and C is the state's
 // covariance. Then e = hᴴWr / P, with a variance of 1 / P.
 FaultSize OpenDisputes::size_on_whole_grid(const Fault& fault, const solver::Problem& problem,
-                                           const solver::Solution& solution) const {
+                                           const solver::Solution& solution,
+                                           const solver::Solver& solver) const {
   if (fault.stations.empty()) {
     const double weight = 1 / problem.variances[fault.channel];
     return FaultSize::of(weight, weight * solution.redundancies[fault.channel],
@@ -203,17 +222,16 @@ FaultSize OpenDisputes::size_on_whole_grid(const Fault& fault, const solver::Pro
       }
     }
   }
-  return FaultSize::of(weight, weight - solver_.covariance_along(pull), misfit);
+  return FaultSize::of(weight, weight - solver.covariance_along(pull), misfit);
 }
 
 void OpenDisputes::try_on_whole_grid(Trials trials, const Evidence& evidence) {
   if (trials.empty()) return;
-  usual_solution_ = nullptr;
   solver::Problem rows = evidence.problem;
   evidence.selection.for_each_demoted([&](RowIndex row) { rows.variances[row] = solver::absent; });
-  const solver::Solution& sound = solver_.solve(rows);
+  const solver::Solution& sound = whole_solver_.solve(rows);
   for (Trial* trial : trials) {
-    trial->size = size_on_whole_grid(*trial, rows, sound);
+    trial->size = size_on_whole_grid(*trial, rows, sound, whole_solver_);
     if (is_cleared(trial->size, trial->sharpest_variance)) trial->outcome = Trial::Outcome::passed;
   }
   std::erase_if(trials, Trial::is_decided);
@@ -226,9 +244,9 @@ void OpenDisputes::try_on_whole_grid(Trials trials, const Evidence& evidence) {
       rows.variances[current] = usual_.variances[current];
   });
   rows.branch_open = evidence.usually_open;
-  const solver::Solution& whole = solver_.solve(rows);
+  const solver::Solution& whole = whole_solver_.solve(rows);
   for (Trial* trial : trials) {
-    trial->yardstick_variance = size_on_whole_grid(*trial, rows, whole).variance;
+    trial->yardstick_variance = size_on_whole_grid(*trial, rows, whole, whole_solver_).variance;
     trial->outcome = trial->passes() ? Trial::Outcome::passed : Trial::Outcome::failed;
   }
 }
@@ -239,7 +257,6 @@ void OpenDisputes::try_out(std::vector<Trial>& trials, const solver::Problem& pr
   solver::for_each_flag(usual_.branch_open, 1, [&](BranchIndex branch) {
     evidence.usually_open[branch] = problem.branch_open[branch];
   });
-  Trials together;
   for (Trial& trial : trials) {
     const ChannelIndex voltage = layout_.meters[trial.at_stake.front()].voltage;
     if (trial.stations.empty()) {
@@ -247,10 +264,8 @@ void OpenDisputes::try_out(std::vector<Trial>& trials, const solver::Problem& pr
     } else if (voltage >= 0) {
       trial.sharpest_variance = sharpest_variance_factor * layout_.meters[voltage].variance_of(1);
     }
-    together.push_back(&trial);
-    // A station's own trial follows those of its channels. The unvouched stations come last, and are many.
-    if (!trial.stations.empty()) try_nearby(std::exchange(together, {}), evidence);
   }
+  try_all_nearby(trials, evidence);
   Trials open;
   for (Trial& trial : trials) {
     if (!Trial::is_decided(&trial)) open.push_back(&trial);

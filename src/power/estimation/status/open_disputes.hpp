@@ -27,19 +27,23 @@ class OpenDisputes {
   [[nodiscard]] std::vector<Trial> trials_for(std::span<const ChannelIndex> disputed) const;
   void try_out(std::vector<Trial>& trials, const solver::Problem& problem, const solver::Solution& solution,
                const Selection& selection);
-  const solver::Solution& usual_solution();
-  void try_nearby(Trials trials, const Evidence& evidence);
-  [[nodiscard]] std::vector<Neighbourhood::Reading> heard_nearby(const Evidence& evidence);
-  void confirm_yardsticks(Trials& trials);
+  void try_all_nearby(std::vector<Trial>& trials, const Evidence& evidence);
+  void try_nearby(Trials trials, const Evidence& evidence, Neighbourhood& nearby) const;
+  [[nodiscard]] std::vector<Neighbourhood::Reading> heard_in(const Neighbourhood& nearby,
+                                                             const Evidence& evidence) const;
+  void confirm_yardsticks(Trials& trials, Neighbourhood& nearby) const;
   void try_on_whole_grid(Trials trials, const Evidence& evidence);
   [[nodiscard]] FaultSize size_on_whole_grid(const Fault& fault, const solver::Problem& problem,
-                                             const solver::Solution& solution) const;
+                                             const solver::Solution& solution,
+                                             const solver::Solver& solver) const;
 
   const Layout& layout_;
   solver::Problem usual_;  // Every row, with the case's values.
-  solver::Solver solver_;
-  const solver::Solution* usual_solution_ = nullptr;  // While that is solver_'s last.
-  Neighbourhood nearby_;
+  Team& team_;
+  solver::Solver usual_solver_;  // It solves `usual_` at the first trial, and keeps that.
+  solver::Solver whole_solver_;
+  const solver::Solution* usual_solution_ = nullptr;
+  std::vector<Neighbourhood> neighbourhoods_;  // One for each thread.
 };
 
 // Another finding would hide these disputes. With one more for each, any estimate tells of all that stand.
