@@ -91,8 +91,9 @@ Instant FirstVersions::overdue_at(Slot slot, int place) const {
   if (typical_solve_ <= eager_solve_max) return planned;
   const bool rests = place >= holders && member_.watch().steady() < rests_until_;
   const Instant close = intake_.latest_close(slot);
-  const Instant fair = rests ? std::max(close + 2 * typical_solve_, last_start_for(slot, typical_solve_ * 5 / 2))
-                             : close + typical_solve_ * 3 / 2;
+  const Instant fair =
+      rests ? std::max(close + 2 * typical_solve_, last_start_for(slot, typical_solve_ * 5 / 2))
+            : close + typical_solve_ * 3 / 2;
   return fair > planned && member_.line().awaited_ahead(slot) > 0 ? fair : planned;
 }
 
@@ -189,8 +190,8 @@ bool FirstVersions::waits_as_twin(Slot slot, const OpenSlot& open) const {
 bool FirstVersions::has_waited(Slot slot, const OpenSlot& open) const {
   if (!open.closed_at) return false;
   const Instant last_chance = last_start_for(slot, typical_solve_ * 3 / 2 + timetable_step / 2);
-  const Instant until =
-      std::min(*open.closed_at + typical_solve_ + member_.voter().patience() + twin_wait_.margin(), last_chance);
+  const Instant until = std::min(
+      *open.closed_at + typical_solve_ + member_.voter().patience() + twin_wait_.margin(), last_chance);
   if (member_.now() < until) member_.wake_by(until);
   return member_.now() >= until;
 }
@@ -326,10 +327,11 @@ void FirstVersions::advance() {
 // A slot stays open for its second copies, which seldom change a value. The solves needn't wait for them.
 void FirstVersions::solve_ahead(Slot slot, OpenSlot& open) {
   open.solved_ahead = intake_.attendance(open);
-  // One that turns out to be of no use delays the solve by its whole length.
-  if (lane_.busy() || typical_solve_ > timetable_step || governor_.is_strained()) return;
-  // While a concentrator forges copies, the last ones change the values.
-  if (open.solved_ahead == Attendance::all && !open.readings->has_rivals() && lane_.head_starts_pay()) {
+  if (lane_.busy() || governor_.is_strained()) return;
+  // A whole one that is of no use delays the solve, as when a concentrator forges copies and the last ones
+  // change the values. The signed part goes on however slow the solves are, since without it they stay so.
+  if (open.solved_ahead == Attendance::all && typical_solve_ <= timetable_step &&
+      !open.readings->has_rivals() && lane_.head_starts_pay()) {
     lane_.solve_ahead(slot, open.readings->snapshot());
   } else {
     lane_.solve_signed_ahead(signed_worker_, open.readings->snapshot());
@@ -341,7 +343,8 @@ void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::
   if (!value.record) return advance();
   if (const auto found = slots_.find(key.slot); found != slots_.end() && found->second.solved_version == 1) {
     const int ahead = member_.line().awaited_ahead(key.slot);
-    const bool waited = ahead == 1 && waits_as_twin(key.slot, found->second) && has_waited(key.slot, found->second);
+    const bool waited =
+        ahead == 1 && waits_as_twin(key.slot, found->second) && has_waited(key.slot, found->second);
     member_.voter().offer(key, value, waited || is_ours_to_propose(key.slot) ? 0 : ahead);
     found->second.solved_at = member_.now();
   }

@@ -22,6 +22,10 @@ namespace meridian::estimator {
 // Invariant: a slot is decided by the time that the first replica in line that works can do it. Nothing that
 // is believed of another replica keeps this one from its work; only a proposal that has come does.
 //
+// Invariant: a late slot doesn't make the next ones late. However slow the solves are, a replica that is
+// heard gets as long as we would need before we repeat its work, and work that proves needless makes us wait
+// longer the next time. See journal/storms-slow-state.md.
+//
 // The exception is overload. While most replicas are strained each keeps to its own turns, and if that isn't
 // enough they give up the same share of the timestamps (governor.hpp).
 class FirstVersions {

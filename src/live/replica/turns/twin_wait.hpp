@@ -17,6 +17,7 @@ class TwinWait {
   }
   // Ours won, at this steady time. The proposer is then likely to be late again.
   void note_win(Duration now) { eager_until_ = now + eagerness; }
+  // Another's won, so that is over.
   void note_loss() { eager_until_ = {}; }
 
   [[nodiscard]] bool is_eager(Duration now) const { return now < eager_until_; }
