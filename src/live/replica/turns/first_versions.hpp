@@ -22,6 +22,10 @@ namespace meridian::estimator {
 // Invariant: a slot is decided by the time that the first replica in line that works can do it. Nothing that
 // is believed of another replica keeps this one from its work; only a proposal that has come does.
 //
+// Invariant: a late slot doesn't make the next ones late. However slow the solves are, a replica that is
+// heard gets as long as we would need before we repeat its work, and work that proves needless makes us wait
+// longer the next time. See journal/storms-slow-state.md.
+//
 // The exception is overload. While most replicas are strained each keeps to its own turns, and if that isn't
 // enough they give up the same share of the timestamps (governor.hpp).
 class FirstVersions {
@@ -45,6 +49,8 @@ class FirstVersions {
 
   [[nodiscard]] int place(Slot slot) const { return member_.line().place(slot); }
   [[nodiscard]] Duty duty(Slot slot, int place) const;
+  [[nodiscard]] Instant last_start_for(Slot slot, Duration work) const;
+  [[nodiscard]] Instant planned_start(Slot slot, int place) const;
   [[nodiscard]] Instant overdue_at(Slot slot, int place) const;
   [[nodiscard]] Instant start_time(Slot slot, int place) const;
   [[nodiscard]] bool has_time_as_twin(Slot slot) const;
@@ -57,7 +63,7 @@ class FirstVersions {
   [[nodiscard]] bool is_given_up(Slot slot) const { return member_.given_up().includes(slot); }
   [[nodiscard]] bool is_ours_to_propose(Slot slot) const;
   [[nodiscard]] bool waits_as_twin(Slot slot, const OpenSlot& open) const;
-  [[nodiscard]] bool has_waited(const OpenSlot& open) const;
+  [[nodiscard]] bool has_waited(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] bool awaits_last_words(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] Duration time_queued(Slot slot, const OpenSlot& open) const;
   void govern();
@@ -78,6 +84,7 @@ class FirstVersions {
   Slot judged_through_ = 0;  // Whether each was missed.
   Duration solve_began_at_{};
   Duration typical_solve_{};
+  Duration rests_until_{};  // From standing in. Steady.
   std::array<Duration, wire::feed_turns> wanted_until_{};
 
   StageTime frames_time_;
