@@ -67,7 +67,17 @@ Each branch's and shunt's flow is now compared with the SV file's, where that ha
 | Early Svedala | 426 | The SV file contradicts itself, as with 272 Mvar in a reactor of 150 that is off. | 21 pieces are counted, and the first of each kind named. |
 | Espheim | 18 | The SV file lacks two live buses. | That is noted. |
 | SmallGrid with HVDC | 53 | Two buses stand exactly at their shunts' target voltages, which the listed sections don't give. | Only the buses are named: the file has no branch flows. |
-| MicroGrid type 2 | 2.1 | A converter's transformer carries 1.5% more than its reactance gives at step 4. No file says why. | Only the bus is named. |
+| MicroGrid type 2 | 2.1 | Two transformers were solved with a reactance that depends on the tap, which the EQ file leaves out. See below. | Only the bus is named: the file has no branch flows. |
+
+In MicroGrid type 2, each converter's power follows from the SV file's DC voltage, current and losses, or from its set point. With the solved voltages, that gives the reactance with which each of the four converter transformers was solved. The EQ file has 13.2% for all four, and no table of steps.
+
+| Transformer | Step | Solved with | At the end of its range, along a parabola |
+|---|---|---|---|
+| NL_TR2_HVDC1 | 4 of ±10 | 13.0080% | 12.000% |
+| NL_TR2_HVDC2 | -2 of ±15 | 13.1786% | 11.995% |
+| The two in BE | 2 and -4 of ±5 | 13.2000% and 13.1998% | 13.200% |
+
+So the solver's model had 13.2% at the neutral step and 12% at the ends for both Dutch units, and the export lost that. The mismatch of 2.05 MW and 0.33 Mvar is the same 1.48% of both flows, which rules out a wrong ratio. The reader has nothing to mend.
 
 ## Speed
 

@@ -18,6 +18,16 @@ The first three plant two faults a seed, so they say nothing of how common these
 
 Each reader now goes the other way round. MATPOWER marks the tables that it visits, and has a list of those that carry no current. CGMES accounts for every terminal. RAW accounts for every terminal record, and for what follows its last section.
 
+A second reading of the three readers found three more ways, which the tests now plant too:
+
+| Way | Now |
+|---|---|
+| A bus of a generator's type with no generator was a zero injection. So were all of them in a case without `mpc.gen`. | Any current may flow there. Three of the public cases at hand have one such bus. |
+| `mpc.gen_wind` passed in silence for more columns of `mpc.gen`, if it happened to be as long. | Such a table gets a note, and counts as equipment if a column of it is all buses. |
+| A CGMES `Clamp` freed only its own node, and a `Cut` without terminals nothing, though the current passes the line's ends. | Both ends are freed. |
+
+The EQ, SSH, TP and SV files of MicroGrid's Belgian part were each written again in 20 ways, such as other encodings and line ends. All gave the same model but the empty files, which were refused.
+
 ## What an unknown injection may be
 
 The first guess was that it is enough for such a bus to be no zero injection. But it then counts as an idle load, which may only draw, and no more than the largest load at its voltage. A converter that exports would be flagged, and would break loose bounds.

@@ -118,12 +118,24 @@ std::string planted_table(Planting& planting, int kind) {
   return fmt::format("mpc.{} = {{{}}};\n", name, row);
 }
 
+// One bus in a few chains has a generator's type, and no generator.
+std::vector<int> planted_bus_types(Planting& planting) {
+  std::vector<int> types(chain_length, 1);
+  types.front() = 3;
+  if (planting.draw(0, 3) > 0) return types;
+  const int place = planting.place();
+  types[place] = planting.draw(2, 3);
+  planting.is_unknown(place, "has no generator");
+  return types;
+}
+
 TEST(CarriedCurrent, InEveryTableOfAMatpowerCase) {
   expect_no_faults([](Planting& planting) {
     std::string buses, names, branches;
+    const std::vector<int> types = planted_bus_types(planting);
     for (int place = 0; place < chain_length; ++place) {
       const int bus = number_in_chain(place);
-      buses += fmt::format("{} {} {} 0 0 0 1 1 0 220;", bus, place == 0 ? 3 : 1, place == 7 ? 30 : 0);
+      buses += fmt::format("{} {} {} 0 0 0 1 1 0 220;", bus, types[place], place == 7 ? 30 : 0);
       names += fmt::format("'N{}';", place);
       if (place > 0) branches += fmt::format("{} {} 0.01 0.1 0 0 0 0 0 0 1;", bus - 1, bus);
     }
@@ -132,6 +144,11 @@ TEST(CarriedCurrent, InEveryTableOfAMatpowerCase) {
         "{{{}}};\nmpc.branch = [{}];\nmpc.gen = [7001 30 0 9 -9 1 100 1 90];\n"
         "mpc.gencost = [2 0 0 2 7003 0];\nmpc.areas = [1 7004];\nmpc.reserves.req = 7005;\n",
         buses, names, branches);
+    if (planting.draw(0, 3) == 0) {  // It is as long as mpc.gen.
+      const int place = planting.place();
+      planting.is_unknown(place, "mpc.gen_wind");
+      text += fmt::format("mpc.gen_wind = [{} 40.5];\nmpc.gen_age = [12];\n", number_in_chain(place));
+    }
     const int kind = planting.draw(0, 6);
     text += planted_table(planting, kind);
     return parse_case(text + planted_table(planting, (kind + planting.draw(1, 6)) % 7), "chain.m");
@@ -183,9 +200,10 @@ TEST(CarriedCurrent, InEveryRecordOfARawFile) {
     const bool has_nodes = version == 35 && planting.draw(0, 1) == 1;
     RawChain chain{{{"load", "7008,'1',1,1,1,30\n"}, {"generator", "7001,'1',30\n"}}};
     for (int count = 0; count < 2; ++count) chain.plant(planting, version, has_nodes);
+    const std::vector<int> types = planted_bus_types(planting);
     for (int place = 0; place < chain_length; ++place) {
       const int bus = number_in_chain(place);
-      chain.records["bus"] += fmt::format("{},'N{}',220,{}\n", bus, place, place == 0 ? 3 : 1);
+      chain.records["bus"] += fmt::format("{},'N{}',220,{}\n", bus, place, types[place]);
       if (place > 0) chain.records["branch"] += fmt::format("{},{},'1',0.01,0.1\n", bus - 1, bus);
       if (!has_nodes || place == 0 || place == 7 || !chain.terminals.contains(bus)) continue;
       chain.records["substation"] += fmt::format(
@@ -361,6 +379,19 @@ TEST(CarriedCurrent, ALineThatLeavesTheModelEndsAtNoZeroInjection) {
   cim.line("abroad", "n3", "border");
   const Network network = cim.read().network;
   EXPECT_FALSE(network.buses[testing::index_of(network, "border", EquipmentKind::node)].zero_injection);
+}
+
+TEST(CarriedCurrent, OnItsWayAlongALine) {
+  for (const std::string type : {"Clamp", "Cut"}) {
+    Cim cim = cim_chain();
+    cim.yard("tee", 220, {"spur"});
+    cim.connect("ConformLoad", "mine", {"spur"}, {{"EnergyConsumer.p", "20"}});
+    cim.connect(type, "x", type == "Clamp" ? std::vector<std::string>{"spur"} : std::vector<std::string>{},
+                {{type + ".ACLineSegment", "#line3"}});
+    Planting planting(0);
+    for (const int place : {2, 3}) planting.is_unknown(place, "LINE3");
+    EXPECT_EQ(planting.fault_in(cim.read()), "");
+  }
 }
 
 TEST(CarriedCurrent, AnyEquipmentThatIsSaidToBeOpenIsOpen) {

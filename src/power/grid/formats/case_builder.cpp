@@ -5,6 +5,7 @@
 
 #include "grid/disjoint_sets.hpp"
 #include "grid/file_precision.hpp"
+#include "grid/formats/unread.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::grid {
@@ -55,6 +56,18 @@ void CaseBuilder::add_generator(Generator generator) {
   bus.zero_injection = false;
   generator.in_service &= bus.type != BusType::isolated;
   network().generators.push_back(generator);
+}
+
+void CaseBuilder::account_for_unlisted_generators() {
+  std::vector<bool> has_generator(network().buses.size());
+  for (const Generator& generator : network().generators) has_generator[generator.bus] = true;
+  for (std::size_t index = 0; Bus & bus : network().buses) {
+    if (has_generator[index++] || (bus.type != BusType::generator && bus.type != BusType::reference))
+      continue;
+    allow_any_current(bus);
+    set_subject({.name = fmt::format("bus {}", bus.number)});
+    note("its type is that of a generator's bus and it has no generator, so any current may flow there");
+  }
 }
 
 void CaseBuilder::add_branch(Branch branch) {

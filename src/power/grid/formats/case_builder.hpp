@@ -39,6 +39,8 @@ class CaseBuilder {
   [[nodiscard]] bool has_bus(std::int32_t number) const { return by_number_.contains(number); }
   void add_load(BusIndex bus, Complex power_pu);
   void add_generator(Generator generator);
+  // Once all generators are added. A bus's type can show one that the file doesn't list.
+  void account_for_unlisted_generators();
   // An empty circuit becomes the branch's count among those in parallel, or the next number that the
   // whole case leaves free. So does one that repeats a name.
   void add_branch(Branch branch);

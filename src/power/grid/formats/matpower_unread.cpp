@@ -28,12 +28,12 @@ const std::set<std::string_view> fields_without_current{
     "dcpol", "baseMVAac", "baseMVAdc", "branchdc", "ne_branch", "ne_storage", "busdc_ne", "branchdc_ne",
     "convdc_ne"};
 
-// A table such as `bus_name` gives further columns to one that was read.
-bool extends_a_main_table(const MatlabFields& fields, std::string_view name, const MatlabValue& table) {
+// A table such as `gen_data` may give further columns to one that was read. Null if its name says otherwise.
+const MatlabValue* main_table_of(const MatlabFields& fields, std::string_view name) {
   const std::size_t cut = name.find('_');
   const auto main = fields.find(name.substr(0, cut));
-  return cut != std::string_view::npos && main != fields.end() && main->second.was_read &&
-         (main->second.rows == table.rows || name.substr(cut) == "_name");
+  return cut != std::string_view::npos && main != fields.end() && main->second.was_read ? &main->second
+                                                                                        : nullptr;
 }
 
 // From 0. Nothing if the table's layout is unknown.
@@ -54,6 +54,17 @@ class BusMentions {
     for (BusIndex bus = 0; bus < std::ssize(network.buses); ++bus) {
       if (!network.buses[bus].name.empty()) by_name_.emplace(network.buses[bus].name, bus);
     }
+  }
+
+  // As a list of equipment has, whose length may be that of another table by chance.
+  [[nodiscard]] bool has_a_column_of_buses(const MatlabValue& table) const {
+    return std::ranges::any_of(std::views::iota(std::size_t{0}, table.columns), [&](std::size_t column) {
+      return std::ranges::all_of(std::views::iota(std::size_t{0}, table.rows), [&](std::size_t row) {
+        const double number = table.numbers[row * table.columns + column];
+        return number >= 0 && number <= std::numeric_limits<std::int32_t>::max() &&
+               number == std::floor(number) && topology_.find_bus(static_cast<std::int32_t>(number)) >= 0;
+      });
+    });
   }
 
   // A column with a fraction in it holds quantities.
@@ -81,13 +92,16 @@ void account_for_unread_tables(const MatlabFields& fields, ImportedCase& importe
   constexpr std::size_t buses_shown = 8;
   std::optional<BusMentions> mentions;
   for (const auto& [name, table] : fields) {
-    if (table.was_read || table.numbers.empty() || extends_a_main_table(fields, name, table) ||
+    const MatlabValue* main = main_table_of(fields, name);
+    if (table.was_read || table.numbers.empty() || (main != nullptr && name.ends_with("_name")) ||
         fields_without_current.contains(std::string_view(name).substr(0, name.find('.'))))
       continue;
     if (!mentions) mentions.emplace(imported.network);
     const auto known = bus_columns_of(name, table);
+    const bool extends = main != nullptr && main->rows == table.rows &&
+                         (name.starts_with("bus_") || !mentions->has_a_column_of_buses(table));
     std::set<BusIndex> buses;
-    for (std::size_t column = 0; column < table.columns; ++column) {
+    for (std::size_t column = 0; !extends && column < table.columns; ++column) {
       if (!known || std::ranges::count(*known, column) > 0) mentions->add_column(table, column, buses);
     }
     std::vector<std::int32_t> numbers;

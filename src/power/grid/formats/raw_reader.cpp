@@ -26,6 +26,7 @@ class RawReader {
     section("fixed shunt", &RawReader::read_fixed_shunt);
     if (version_ >= 36) section("voltage droop control", &RawReader::pass_over_named);
     section("generator", &RawReader::read_generator);
+    builder_.account_for_unlisted_generators();
     add_loads();
     if (version_ >= 36) section("switching device rating set", &RawReader::pass_over_named);
     section("branch", &RawReader::read_branch);

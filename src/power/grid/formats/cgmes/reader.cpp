@@ -40,6 +40,7 @@ class ModelReader {
     }
     for (const Object* injection : all_.of_type("SvInjection")) add_injection(*injection);
     account_for_equipment_without_terminals();
+    account_for_equipment_along_lines();
     nodes_.number_nodes();
     ImportedCase imported = build_buses(std::move(found_), builder_, fmt::format("CGMES {}", all_.version()));
     if (is_solved()) complete_voltages(imported);
@@ -140,6 +141,22 @@ class ModelReader {
       }
     }
     std::ranges::copy(nodes_.nodes_in(containers), std::back_inserter(found_.free_nodes));
+  }
+
+  // A current that leaves a line on its way is like one at each of its ends.
+  void account_for_equipment_along_lines() {
+    std::unordered_set<const Object*> lines;
+    for (const std::string_view property : {"Clamp.ACLineSegment", "Cut.ACLineSegment"}) {
+      for (const Object* equipment : all_.having(property)) lines.insert(equipment->link(property));
+    }
+    for (const auto& [line, terminals] : nodes_.equipment()) {
+      if (!lines.contains(line)) continue;
+      for (const Object* terminal : terminals) found_.free_nodes.push_back(nodes_.node_at(*terminal));
+      builder_.set_subject(line->label());
+      builder_.note(
+          "a Clamp or Cut on this line isn't supported, so any current may flow at its ends; export it as "
+          "several segments before you use a current of it");
+    }
   }
 
   // Some writers say this of a line without impedance too.
