@@ -44,6 +44,33 @@ Those are single runs on a busy machine.
 
 A reading of a third is also what one reversed phase leaves. A factor would hide that until the grid is unbalanced, so it gets no remedy.
 
+## Mistakes that only look like a factor
+
+A second tester planted five kinds of mistake that no explanation had: a voltage of a neighbouring bus, a current of another branch, an open branch, and a shift or tap outside its range. Some factor fits each at one operating point, so one fleet in six got a wrong remedy.
+
+| Change | Why |
+|---|---|
+| A factor of no usual kind has no remedy. | Its own text said to check the clock and the model first, while `--out` applied it. |
+| A lone channel is tried at the places beside its own, voltages too, and at branches that have a meter already. | Only unmetered branches were tried, and a vague one counted as ruled out. |
+| Each suspect branch may also carry any two currents at its ends. That gives way only to plain mistakes in channels. | A shift changes the current at one end and the drop, and an opening takes the charging too. |
+
+| 3,000 seeds with one error | Before | After |
+|---|---|---|
+| Wrong remedies, with the five kinds | 495 | 3, and 4 on fresh seeds |
+| Something else is named, with the five kinds | 332 | 24 on fresh seeds |
+| Wrong remedies, with the ten usual kinds | 0 | 0 |
+| Reversals that are mended, of 220 | 187 | 187 |
+| Ratios of 0.8 or 1.25 that are mended, of 244 | 143 | 131 |
+
+On ACTIVSg2000, with 15 each of reversals, wrong buses and wrong branches, the command mended the same 9 reversals and dropped its 2 wrong remedies, in about the same time.
+
+| What failed | Result |
+|---|---|
+| Free only the series current | On 600 seeds, 11 of 53 shifts and 16 of 185 openings were put down to something else. |
+| Let the free branch give way to any usual cause | A neighbour's impedance was named alone. |
+| Leave a dead channel far-fetched | The free branch then tied with it, and 34 of 58 were named alone, against 45 now. |
+| The usual test of whether a change shows | It asks for a millionth of the change's weight, which the firm rows of an idle branch don't give. A ten-billionth took the misnamed openings from 37 to 9. |
+
 ## What is left
 
-Two errors side by side can leave just the readings of one other, such as a wrong impedance beside an unlisted load. No test of one operating point can tell those apart.
+Two errors side by side can leave just the readings of one other, such as a wrong impedance beside an unlisted load. No test of one operating point can tell those apart. Nor can one tell a tap far outside its range from two ratios behind it, or a line that is open from a dead CT on it. There the usual mistake is named.

@@ -7,6 +7,7 @@
 
 #include "estimation/commissioning/wiring_check.hpp"
 #include "estimation/fixtures.hpp"
+#include "grid/topology.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -19,9 +20,12 @@ struct PlantedError {
   std::string place;  // Of an error in the model, as a fault's text has it.
 };
 
+// No factor mends one of the second sort, although one may fit at this operating point.
+enum class PlantedSort : std::uint8_t { usual, lookalike };
+
 class PlantedFleet {
  public:
-  PlantedFleet(int seed, int count) : dice_(seed) {
+  PlantedFleet(int seed, int count, PlantedSort sort) : dice_(seed) {
     grid::Model thinned = *testing::trial_model(grid::generate_network(100, seed % 20), seed);
     const double kept_share = pick({1.0, 0.85, 0.6});
     std::erase_if(thinned.channels,
@@ -30,7 +34,7 @@ class PlantedFleet {
     real_ = model->network;
     for (grid::Branch& branch : real_.branches) branch.impedance_pu *= 1 + 0.01 * normal();
     const int in_model = static_cast<int>(dice_() % (count + 1));
-    while (std::ssize(errors) < in_model) spoil_model();
+    while (std::ssize(errors) < in_model) sort == PlantedSort::usual ? spoil_model() : rearrange_grid();
     const std::vector<Complex> voltages_pu = grid::PowerFlow().solve(real_).voltages_pu;
     for (const grid::Channel& channel : model->channels) {
       const Complex value_pu = channel.branch < 0
@@ -39,7 +43,8 @@ class PlantedFleet {
       sound_pu.push_back(value_pu * (1.0 + channel.sigma_rel * Complex{normal(), normal()} / 2.0));
     }
     read_pu = sound_pu;
-    while (std::ssize(errors) < count) spoil_instruments();
+    while (std::ssize(errors) < count)
+      sort == PlantedSort::usual ? spoil_instruments() : misplace(voltages_pu);
   }
 
   [[nodiscard]] Readings readings() const {
@@ -56,6 +61,7 @@ class PlantedFleet {
     apply_remedy(fault, mended);
     return std::ranges::all_of(fault.channels, [&](ChannelIndex index) {
       const grid::Channel &was = model->channels[index], &is = mended.channels[index];
+      if (misplaced_.contains(index)) return is.branch == misplaced_.at(index);
       const auto truly = std::ranges::find_if(model->channels, [&](const grid::Channel& other) {
         return other.station == is.station && other.bus == is.bus && other.branch == is.branch;
       });
@@ -76,10 +82,46 @@ class PlantedFleet {
   double normal() { return std::normal_distribution<>()(dice_); }
   double pick(std::initializer_list<double> values) { return values.begin()[dice_() % values.size()]; }
 
+  [[nodiscard]] std::string name_of(const grid::Branch& branch) const {
+    return fmt::format("{}-{}/{}", real_.buses[branch.from].number, real_.buses[branch.to].number,
+                       branch.circuit);
+  }
+
+  void rearrange_grid() {
+    grid::Network changed = real_;
+    grid::Branch& branch = changed.branches[dice_() % model->network.branches.size()];
+    PlantedError error{std::array{"shift", "tap", "open branch"}[dice_() % 3], {}, name_of(branch)};
+    if (error.kind != "open branch" && !branch.transformer) return;
+    if (error.kind == "shift") branch.shift_rad += to_radians(pick({-20, -4, 4, 8}));
+    if (error.kind == "tap") branch.tap *= pick({0.8, 1.25});
+    branch.in_service = error.kind != "open branch";
+    const grid::PowerFlowResult flow = grid::PowerFlow().solve(changed);
+    if (!flow.converged || flow.island_converged.size() > 1 || std::ranges::count(flow.voltages_pu, 0.0) > 0)
+      return;
+    real_ = std::move(changed);
+    errors.push_back(std::move(error));
+  }
+
+  void misplace(const std::vector<Complex>& voltages_pu) {
+    const auto index = static_cast<ChannelIndex>(dice_() % read_pu.size());
+    const grid::Channel& channel = model->channels[index];
+    const grid::Topology topology(real_);
+    const auto ends = topology.ends_at(channel.bus);
+    const grid::BranchEnd& end = ends[dice_() % ends.size()];
+    const Complex value_pu = channel.branch < 0
+                                 ? voltages_pu[end.far_bus]
+                                 : current_into(real_.branches[end.branch], end.end, voltages_pu);
+    const bool is_a_reversal = std::abs(value_pu + sound_pu[index]) < 0.2 * std::abs(value_pu);
+    if (std::abs(value_pu - sound_pu[index]) < (channel.branch < 0 ? 0.02 : 0.2) || is_a_reversal ||
+        !misplaced_.emplace(index, end.branch).second)
+      return;
+    read_pu[index] = value_pu;
+    errors.push_back({channel.branch < 0 ? "another bus's voltage" : "another branch's current", {index}});
+  }
+
   void spoil_model() {
     grid::Branch& branch = real_.branches[dice_() % real_.branches.size()];
-    const std::string name = fmt::format("{}-{}/{}", real_.buses[branch.from].number,
-                                         real_.buses[branch.to].number, branch.circuit);
+    const std::string name = name_of(branch);
     grid::Bus& bus = real_.buses[branch.to];
     const double kind = share();
     if (kind < 0.7) {
@@ -127,6 +169,7 @@ class PlantedFleet {
 
   std::mt19937 dice_;
   grid::Network real_;
+  std::map<ChannelIndex, grid::BranchIndex> misplaced_;  // With the branch at which it was read.
 };
 
 struct PlantedTally {
@@ -135,11 +178,12 @@ struct PlantedTally {
 };
 
 // By kind of error, and the count of remedies that are wrong.
-std::pair<std::map<std::string, PlantedTally>, int> judge_planted(int first_seed, int seeds, int count) {
+std::pair<std::map<std::string, PlantedTally>, int> judge_planted(int first_seed, int seeds, int count,
+                                                                  PlantedSort sort = PlantedSort::usual) {
   std::map<std::string, PlantedTally> tallies;
   int wrong = 0;
   for (int seed = first_seed; seed < first_seed + seeds; ++seed) {
-    const PlantedFleet fleet(seed, count);
+    const PlantedFleet fleet(seed, count, sort);
     const Readings readings = fleet.readings();
     std::vector<WiringFault> faults = check_wiring(fleet.model, {&readings, 1}, 0.02).faults;
     // These only compare a current with the case's.
@@ -187,6 +231,13 @@ TEST(PlantedErrors, OneIsNamedAndNoSoundChannelIsCorrected) {
   for (const auto& [kind, tally] : tallies) EXPECT_EQ(tally.misdirected, 0) << kind;
   for (const char* kind : {"reversed", "rotated", "ratio", "whole station turned", "exchanged"})
     EXPECT_GT(tallies.at(kind).mended, 2 * tallies.at(kind).planted / 3) << kind;
+}
+
+TEST(PlantedErrors, NoFactorIsProposedForAMistakeThatOnlyLooksLikeOne) {
+  const auto [tallies, wrong] = judge_planted(0, 600, 1, PlantedSort::lookalike);
+  EXPECT_EQ(wrong, 0);
+  // Now and then a usual mistake next door fits as well.
+  for (const auto& [kind, tally] : tallies) EXPECT_LE(tally.misdirected, tally.planted / 50) << kind;
 }
 
 // Two errors side by side can leave just the readings of one other.

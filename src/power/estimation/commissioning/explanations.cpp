@@ -24,10 +24,17 @@ class BranchErrors {
         index_(index),
         branch_(layout_.model->network.branches[index]) {}
 
-  [[nodiscard]] double best_gain() const {
+  // A usual mistake, and any currents at all at its ends, as from a wrong shift or an open breaker.
+  [[nodiscard]] std::array<Explanation, 2> explanations() const {
     const Complex from_pu = voltage_at(branch_.from), to_pu = voltage_at(branch_.to);
-    return std::max({gain_of_series(), gain_of_shunts(from_pu, 0), gain_of_shunts(0, to_pu),
-                     gain_of_shunts(from_pu, to_pu)});
+    const Misfit::Response at_from = misfit_.respond_to(changes_for(from_pu, 0));
+    const Misfit::Response at_to = misfit_.respond_to(changes_for(0, to_pu));
+    const double usual_gain = std::max({gain_of_series(), gain_of_shunts(at_from), gain_of_shunts(at_to),
+                                        gain_of_shunts(misfit_.respond_to(changes_for(from_pu, to_pu)))});
+    constexpr auto kind = Explanation::Kind::branch;
+    return {Explanation{.kind = kind, .index = index_, .gain = usual_gain},
+            Explanation{
+                .kind = kind, .index = index_, .gain = at_from.gain_beside(at_to), .is_far_fetched = true}};
   }
 
   [[nodiscard]] std::vector<RowChange> series_changes() const {
@@ -53,9 +60,8 @@ class BranchErrors {
   }
 
   // Charging, or a reactor, is a susceptance.
-  [[nodiscard]] double gain_of_shunts(Complex from_pu, Complex to_pu) const {
+  [[nodiscard]] static double gain_of_shunts(const Misfit::Response& response) {
     constexpr double conductance_share_max = 0.05;
-    const Misfit::Response response = misfit_.respond_to(changes_for(from_pu, to_pu));
     if (!response.shows()) return 0;
     const Complex admittance_pu = response.multiple();
     const bool is_reactive =
@@ -157,7 +163,7 @@ std::vector<Explanation> try_suspects(const Misfit& misfit, const Suspects& susp
   }
   for (const BranchIndex index : suspects.branches) {
     if (misfit.is_closed(index) && misfit.doubted_branches[index] == 0)
-      tried.push_back({branch, {}, index, BranchErrors(misfit, index).best_gain()});
+      std::ranges::move(BranchErrors(misfit, index).explanations(), std::back_inserter(tried));
   }
   for (const BusIndex index : suspects.balances) {
     const RowChange injection{misfit.layout().rows->zero_injection_row(index), 1};
@@ -166,11 +172,42 @@ std::vector<Explanation> try_suspects(const Misfit& misfit, const Suspects& susp
   return tried;
 }
 
-// Some factor fits nearly any misfit. One that is like no known mistake gives way to the other causes
-// of a telling misfit.
-bool is_far_fetched(const Explanation& explanation) {
-  return explanation.kind == Explanation::Kind::factor &&
-         classify_factor({}, explanation.factor, explanation.sigma).cause == WiringCause::other_error;
+// Those that meet a branch which fits, and that haven't been tried. One that carries nothing has such firm
+// rows that its own misfit hardly shows in them.
+Suspects branches_beside(const Layout& layout, const std::vector<Explanation>& best_first,
+                         const Suspects& tried) {
+  Suspects beside;
+  for (const Explanation& one : best_first) {
+    if (one.gain < best_first.front().gain - misfit_tie_margin) break;
+    if (one.kind != Explanation::Kind::branch) continue;
+    const grid::Branch& branch = layout.model->network.branches[one.index];
+    for (const BusIndex bus : {branch.from, branch.to}) {
+      for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+        if (!tried.branches.contains(end.branch)) beside.branches.insert(end.branch);
+      }
+    }
+  }
+  return beside;
+}
+
+// Far-fetched causes give way to the usual ones. But a factor stands if the misfit is too small to tell its
+// kind, or if its channel fits another place. And a branch gives way only to plain mistakes in channels: a
+// voltage's slight ratio, or another part of the model, is no closer a description than its own.
+void drop_far_fetched(Misfit& misfit, std::vector<Explanation>& tied) {
+  if (std::ranges::all_of(tied, &Explanation::is_far_fetched)) return;
+  const bool is_telling = tied.front().gain > telling_gain_min;
+  const bool has_loose_cause = std::ranges::any_of(tied, [&](const Explanation& one) {
+    constexpr double slight_max = 0.35;
+    return !one.is_far_fetched && (one.channels.empty() || (misfit.has_a_voltage(one.channels) &&
+                                                            std::abs(one.factor - 1.0) < slight_max));
+  });
+  std::erase_if(tied, [&](const Explanation& one) {
+    if (!one.is_far_fetched) return false;
+    if (one.channels.empty()) return !has_loose_cause;
+    const ChannelIndex first = one.channels.front();
+    return is_telling && (one.channels.size() > 1 ||
+                          misfit.find_other_places(first, misfit.values_pu[first]).fitting.empty());
+  });
 }
 
 // Where one factor fits some channels and a few more, those few are wrong only if that fits clearly better.
@@ -193,8 +230,14 @@ Explanation fit_factor(const Misfit& misfit, std::vector<ChannelIndex> channels)
     changes.push_back({channel, misfit.values_pu[channel] == 0.0 ? 1e-9 : misfit.values_pu[channel]});
   const Misfit::Response response = misfit.respond_to(changes);
   if (!response.shows()) return {};
-  return {Explanation::Kind::factor, std::move(channels),       -1,
-          response.gain(),           1.0 + response.multiple(), response.sigma()};
+  const Complex factor = 1.0 + response.multiple();
+  return {.kind = Explanation::Kind::factor,
+          .channels = std::move(channels),
+          .gain = response.gain(),
+          .factor = factor,
+          .sigma = response.sigma(),
+          .is_far_fetched = std::abs(factor) <= leak_factor_min &&
+                            classify_factor({}, factor, response.sigma()).cause == WiringCause::other_error};
 }
 
 std::vector<Explanation> explain_worst_misfit(Misfit& misfit) {
@@ -218,10 +261,12 @@ std::vector<Explanation> explain_worst_misfit(Misfit& misfit) {
   std::vector<Explanation> tried = try_suspects(misfit, suspects);
   std::ranges::stable_sort(tried, std::greater(), &Explanation::gain);
   if (tried.empty() || tried.front().gain < alarm_score) return {};
+  std::ranges::move(try_suspects(misfit, branches_beside(misfit.layout(), tried, suspects)),
+                    std::back_inserter(tried));
+  std::ranges::stable_sort(tried, std::greater(), &Explanation::gain);
   const double tied_gain = tried.front().gain - misfit_tie_margin;
   std::erase_if(tried, [&](const Explanation& one) { return one.gain < tied_gain; });
-  if (!std::ranges::all_of(tried, is_far_fetched) && tried.front().gain > telling_gain_min)
-    std::erase_if(tried, is_far_fetched);
+  drop_far_fetched(misfit, tried);
   std::vector<Explanation> fitting;
   std::ranges::copy_if(tried, std::back_inserter(fitting), [&](const Explanation& one) {
     return std::ranges::none_of(tried, [&](const Explanation& other) { return gives_way_to(one, other); });

@@ -7,6 +7,9 @@ namespace meridian::estimation {
 // A misfit of twenty sigmas. Two small errors can look like one other, but seldom as closely as this asks.
 constexpr double telling_gain_min = 400;
 
+// A channel that needs more reads nothing. Unbalance leaves a few percent of positive sequence, at any angle.
+constexpr double leak_factor_min = 20;
+
 // One cause that could give a misfit.
 struct Explanation {
   enum class Kind : std::uint8_t {
@@ -22,6 +25,8 @@ struct Explanation {
   double gain = 0;                     // The fall in the sum of squares.
   Complex factor;
   double sigma = 0;
+  bool is_far_fetched =
+      false;  // It is like no usual mistake, and something of its kind fits nearly any misfit.
 };
 
 // Of those of the channels that are in use. Its gain is 0 if nothing checks them.

@@ -102,6 +102,36 @@ class Inquiry {
 
   void leave_undecided(const WiringFault& suspects) { set_doubted(undecided_.emplace_back(suspects), true); }
 
+  // The verdict, and any branch that it names, if one channel's reading may be sound and of another place.
+  std::optional<std::pair<WiringCause, BranchIndex>> find_misplacement(const WiringFault& fault,
+                                                                       Complex reading) {
+    using enum WiringCause;
+    const Meter& meter = layout_.meters[fault.channels.front()];
+    auto [places, has_vague] = misfit_.find_other_places(fault.channels.front(), reading);
+    if (!meter.is_current())
+      return places.empty() ? std::nullopt : std::optional(std::pair(bus_or_factor, places.front()));
+    const auto has_own_meter = [&](BranchIndex branch) {
+      return std::ranges::any_of(layout_.currents_on[branch], [&](ChannelIndex other) {
+        return layout_.meters[other].station == meter.station && layout_.meters[other].bus == meter.bus;
+      });
+    };
+    // What flows in by one branch of two flows out by the other. So a reversal looks like the wrong branch,
+    // and if both have a meter, its remedy is right either way.
+    if (fault.cause == reversed_polarity && fault.is_plain_turn()) std::erase_if(places, has_own_meter);
+    // A wrong ratio looks like the wrong branch too, beside a parallel line.
+    const bool is_one_mistake =
+        fault.is_plain_turn() || fault.cause == wrong_ratio || fault.cause == phase_or_ratio;
+    if (places.empty()) {
+      // Some turn and some ratio together fit any current.
+      const bool may_be_elsewhere =
+          has_vague && !is_one_mistake && !fault.is_of_a_delta() && fault.has_remedy();
+      return may_be_elsewhere ? std::optional(std::pair(branch_or_factor, -1)) : std::nullopt;
+    }
+    const bool is_sure =
+        !is_one_mistake && !has_vague && places.size() == 1 && !has_own_meter(places.front());
+    return std::pair(is_sure ? wrong_branch : branch_or_factor, places.front());
+  }
+
   // Mends the readings as it says, or takes its channels out of use.
   WiringFault mend(Explanation explanation) {
     const std::vector<ChannelIndex> channels = explanation.channels;
@@ -138,24 +168,14 @@ class Inquiry {
         classify_factor(channels, factor * explanation.factor, explanation.sigma * std::abs(factor));
     scale(fault.factor / factor);
 
-    if (channels.size() == 1 && layout_.meters[channels.front()].is_current()) {
-      // What flows in by one branch of two flows out by the other, so a reversal looks like the wrong branch.
-      // So does a wrong ratio, beside a parallel line.
-      if (const BranchIndex branch = misfit_.branch_that_fits(channels.front(), reading); branch >= 0) {
-        const bool is_usual = fault.is_plain_turn() || fault.cause == WiringCause::wrong_ratio ||
-                              fault.cause == WiringCause::phase_or_ratio;
-        return give_up(is_usual ? WiringCause::branch_or_factor : WiringCause::wrong_branch, branch);
-      }
+    if (channels.size() == 1) {
+      if (const auto place = find_misplacement(fault, reading)) return give_up(place->first, place->second);
     }
     if (explanation.sigma > factor_sigma_max) return give_up(WiringCause::undecided);
-    constexpr double leak_factor_min =
-        20;  // Unbalance leaves a few percent of positive sequence, at any angle.
     if (fault.cause == WiringCause::other_error && std::abs(fault.factor) > leak_factor_min)
       return give_up(WiringCause::reads_nothing);
     // Any current that the model lacks looks like some factor on a CT.
-    const bool has_voltage =
-        std::ranges::any_of(channels, [&](ChannelIndex one) { return !layout_.meters[one].is_current(); });
-    if (fault.cause == WiringCause::other_error && !(has_voltage && is_telling))
+    if (fault.cause == WiringCause::other_error && !(misfit_.has_a_voltage(channels) && is_telling))
       return give_up(WiringCause::undecided);
     return fault;
   }

@@ -88,7 +88,8 @@ double Misfit::score_of(RowIndex row) const { return residual_score(problem_, *s
 
 Misfit::Response Misfit::respond_to(std::span<const RowChange> changes) const {
   Response response;
-  std::vector<Complex> pull(layout_.rows->node_count());
+  std::vector<Complex>& pull = response.pull;
+  pull.resize(layout_.rows->node_count());
   for (const auto& [row, by_pu] : changes) {
     if (solution_->used[row] == 0) continue;
     const Complex weighted = by_pu / problem_.variances[row];
@@ -105,6 +106,24 @@ Misfit::Response Misfit::respond_to(std::span<const RowChange> changes) const {
     if (pull[node] != 0.0) response.curvature -= (std::conj(pull[node]) * response.shift_pu[node]).real();
   }
   return response;
+}
+
+double Misfit::Response::gain_beside(const Response& other) const {
+  // The rows of an idle branch, or of one with next to no impedance, are so firm that only a tiny share of
+  // their change shows. This is still far above rounding.
+  const auto is_seen = [](const Response& one) { return one.curvature > 1e-10 * one.weight; };
+  const auto gain_of = [&](const Response& one) {
+    return is_seen(one) ? std::norm(one.slope) / one.curvature : 0;
+  };
+  if (!is_seen(*this)) return gain_of(other);
+  Complex cross;  // dᴴMe, where dᴴWe is 0 as they share no row.
+  for (std::size_t node = 0; node < pull.size(); ++node) {
+    if (pull[node] != 0.0) cross -= std::conj(pull[node]) * other.shift_pu[node];
+  }
+  const Response rest{.slope = other.slope + std::conj(cross) * multiple(),
+                      .curvature = other.curvature - std::norm(cross) / curvature,
+                      .weight = other.weight};
+  return gain_of(*this) + gain_of(rest);
 }
 
 Misfit::Worst Misfit::find_worst() const {
@@ -130,30 +149,43 @@ bool Misfit::goes_with(const Worst& worst, std::span<const RowChange> changes) c
          std::abs(moved * worst.response.multiple()) > moved_share_min * std::abs(slope);
 }
 
-BranchIndex Misfit::branch_that_fits(ChannelIndex channel, Complex reading) {
+Misfit::OtherPlaces Misfit::find_other_places(ChannelIndex channel, Complex reading) {
   const Meter& meter = layout_.meters[channel];
+  const std::vector<grid::Bus>& buses = layout_.model->network.buses;
   in_use[channel] = 0;
   solve();
   in_use[channel] = 1;
-  std::vector<BranchIndex> fitting;
+  OtherPlaces places;
+  const auto fits = [&](Complex value, Complex estimate, double estimate_variance) {
+    const double variance = meter.variance_of(value) + estimate_variance;
+    if (std::norm(estimate - value) >= alarm_score / 2 * variance) return false;
+    const bool is_sharp = variance < square(factor_sigma_max) * std::norm(value);
+    places.has_vague |= !is_sharp;
+    return is_sharp;
+  };
   for (const grid::BranchEnd& end : layout_.topology.ends_at(meter.bus)) {
-    const auto is_own = [&](ChannelIndex other) {
-      return layout_.meters[other].station == meter.station && layout_.meters[other].end == end.end;
-    };
-    if (std::ranges::any_of(layout_.currents_on[end.branch], is_own) || problem_.branch_open[end.branch] != 0)
-      continue;
+    if (end.branch == meter.branch || !is_closed(end.branch)) continue;
     const EndModel& model = layout_.end_model(end.branch, end.end);
-    const Complex current = model.current_at(solution_->voltages_pu);
-    if (!std::isfinite(std::norm(current))) continue;
+    const Complex estimate =
+        meter.is_current() ? model.current_at(solution_->voltages_pu) : voltage_pu(end.far_bus);
     std::array<Complex, 4> block;
-    solver_.covariance_block(std::array{model.node, model.far_node}, block);
-    const double variance = meter.variance_of(reading) + square(model_error_) * std::norm(reading) +
-                            variance_of_current(model, *solution_, block[1]);
-    if (std::norm(current - reading) < alarm_score / 2 * variance &&
-        variance < square(factor_sigma_max) * std::norm(reading))
-      fitting.push_back(end.branch);
+    if (!std::isfinite(std::norm(estimate))) {
+      places.has_vague = true;
+    } else if (meter.is_current()) {
+      solver_.covariance_block(std::array{model.node, model.far_node}, block);
+      if (fits(reading, estimate,
+               square(model_error_) * std::norm(reading) + variance_of_current(model, *solution_, block[1])))
+        places.fitting.push_back(end.branch);
+    } else {
+      solver_.covariance_block(std::array{end.far_bus}, std::span(block).first(1));
+      // Volts were divided by the base of the bus that the table gives.
+      const double far_kv = buses[end.far_bus].base_kv, own_kv = buses[meter.bus].base_kv;
+      const Complex rebased = far_kv > 0 && own_kv > 0 ? reading * own_kv / far_kv : reading;
+      if (fits(reading, estimate, block[0].real()) || fits(rebased, estimate, block[0].real()))
+        places.fitting.push_back(end.branch);
+    }
   }
-  return fitting.size() == 1 ? fitting.front() : -1;
+  return places;
 }
 
 }  // namespace meridian::estimation

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "estimation/full/weights.hpp"
 
 namespace meridian::estimation {
@@ -23,6 +25,7 @@ class Misfit {
     Complex slope;                  // dᴴWr.
     double curvature = 0;           // dᴴMd.
     double weight = 0;              // dᴴWd.
+    std::vector<Complex> pull;      // By node: HᴴWd.
     std::vector<Complex> shift_pu;  // By node: how the estimate moves with d.
 
     // Whether any multiple of d would show in the residuals.
@@ -33,6 +36,8 @@ class Misfit {
     [[nodiscard]] Complex multiple() const { return -slope / curvature; }
     [[nodiscard]] double sigma() const { return 1 / std::sqrt(curvature); }
     [[nodiscard]] double gain() const { return shows() ? std::norm(slope) / curvature : 0; }
+    // With the best multiples of both this and a change of other rows.
+    [[nodiscard]] double gain_beside(const Response& other) const;
   };
 
   // The row that fits worst.
@@ -49,14 +54,22 @@ class Misfit {
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] Complex voltage_pu(NodeIndex node) const { return solution_->voltages_pu[node]; }
   [[nodiscard]] bool is_closed(BranchIndex branch) const { return problem_.branch_open[branch] == 0; }
+  [[nodiscard]] bool has_a_voltage(std::span<const ChannelIndex> channels) const {
+    return std::ranges::any_of(channels, [&](ChannelIndex one) { return !layout_.meters[one].is_current(); });
+  }
   [[nodiscard]] Response respond_to(std::span<const RowChange> changes) const;
   [[nodiscard]] double score_of(RowIndex row) const;
   [[nodiscard]] Worst find_worst() const;
   // Whether the misfit along these changes is that one, in good part. It needs no product with P.
   [[nodiscard]] bool goes_with(const Worst& worst, std::span<const RowChange> changes) const;
 
-  // The one other branch at the channel's bus whose current this is, by the rest of the readings, or -1.
-  [[nodiscard]] BranchIndex branch_that_fits(ChannelIndex channel, Complex reading);
+  // Where else a reading may have been taken, by the rest of the readings. For a current, these are other
+  // branches at its bus. For a voltage, they are the branches that lead to those buses.
+  struct OtherPlaces {
+    std::vector<BranchIndex> fitting;
+    bool has_vague = false;  // The rest say too little of some place to rule it out.
+  };
+  [[nodiscard]] OtherPlaces find_other_places(ChannelIndex channel, Complex reading);
 
   // The currents in use that nothing can check, and that flow just opposite to the case's.
   std::vector<ChannelIndex> find_mirrored();

@@ -12,17 +12,18 @@
 namespace meridian::estimation {
 namespace {
 
-constexpr std::array<std::string_view, 11> cause_texts{
+constexpr std::array<std::string_view, 12> cause_texts{
     "reversed polarity",
     "wrong ratio",
     "phases rotated by 120 degrees",
     "off by a multiple of 30 degrees, as from a delta or line-to-line connection",
-    "a steady error of no usual kind; check the clock and the model before you correct it",
+    "an error of no usual kind; check the clock, the table and the model before you correct it",
     "each is on the other's branch",
     "on the wrong branch",
     "reads almost nothing where the model has a value: two phases swapped, or not connected",
     "either a phase is reversed or not connected, or the ratio is wrong",
     "either its ratio, polarity or phases are wrong, or it is on the wrong branch",
+    "either its ratio or angle is wrong, or it is at the wrong bus",
     "doesn't fit the model, and the readings can't tell why"};
 
 // Line against phase, peak against RMS, 1 A against 5 A secondaries, slipped units.
@@ -128,9 +129,10 @@ std::string describe(const WiringFault& fault, const grid::Model& model) {
       fmt::format("{}: {}", fmt::join(suspects, " and "), cause_texts.at(static_cast<int>(fault.cause)));
   if (fault.branch >= 0) {
     const grid::Branch& branch = model.network.branches[fault.branch];
-    text += fmt::format("; it fits to_bus {}, circuit {}",
-                        model.network.buses[branch.from == first.bus ? branch.to : branch.from].number,
-                        branch.circuit);
+    const std::int32_t far_bus = network.buses[branch.from == first.bus ? branch.to : branch.from].number;
+    text += fault.cause == WiringCause::bus_or_factor
+                ? fmt::format("; it fits bus {}", far_bus)
+                : fmt::format("; it fits to_bus {}, circuit {}", far_bus, branch.circuit);
   } else if (fault.cause == WiringCause::undecided && fault.factor == -1.0) {
     text += "; it flows just opposite to the case's, so check its polarity";
   } else if (fault.cause == WiringCause::undecided && fault.factor == 0.0) {

@@ -12,12 +12,13 @@ enum class WiringCause : std::uint8_t {
   wrong_ratio,
   rotated_phases,  // 120 degrees: the phases are in the right order, but each is labelled as the next.
   thirty_degrees,  // Or another multiple of 30: a delta connection, or a line-to-line quantity.
-  other_error,     // Steady, but like none of the usual mistakes.
+  other_error,     // Like no usual mistake. A clock, the table or the model could give it too.
   exchanged,       // Two currents are each on the other's branch.
   wrong_branch,
   reads_nothing,     // Two phases swapped, which leaves no positive sequence, or a sensor not connected.
   phase_or_ratio,    // A third or two thirds, as from a phase that is reversed or not connected.
   branch_or_factor,  // It fits another branch, and a usual mistake fits too.
+  bus_or_factor,     // A voltage that fits the bus at the far end of `branch`.
   undecided,         // Several causes fit, or it is the model that is wrong.
 };
 
@@ -33,10 +34,17 @@ struct WiringFault {
   std::vector<grid::BranchIndex> branches;
   std::vector<grid::BusIndex> buses;
 
-  [[nodiscard]] bool has_remedy() const { return cause < WiringCause::reads_nothing; }
+  [[nodiscard]] bool has_remedy() const {
+    return cause < WiringCause::reads_nothing && cause != WiringCause::other_error;
+  }
   // By a multiple of 30 degrees, with no change of size.
   [[nodiscard]] bool is_plain_turn() const {
     return cause != WiringCause::other_error && std::abs(std::abs(factor) - 1) < 1e-9;
+  }
+  // By 30 degrees and the root of 3.
+  [[nodiscard]] bool is_of_a_delta() const {
+    return cause == WiringCause::thirty_degrees &&
+           std::abs(std::abs(std::log(std::norm(factor))) - std::log(3)) < 1e-9;
   }
   void add_suspects_of(const WiringFault& other);
   [[nodiscard]] bool shares_a_suspect_with(const WiringFault& other) const;
