@@ -23,7 +23,14 @@ The invariant is now that the feed is fresh only if each feeder has lately had a
 
 A heartbeat is still a report, whose id is made of hashes of the user and the label. So the stored format is the same, and a removed user's heartbeats stop counting with no write. The one heartbeat of earlier releases stands in until any feeder has its own.
 
-A feeder exists from its first request. One that never reaches its server sends none, since otherwise a mistyped address would leave the feed stale for good.
+A feeder exists from its first request. At first, one that had never reached its server sent none, lest a mistyped address leave the feed stale for good. So any live feeder hid it. The same went for a server that had none of the table's points, and for a feeder whose server was down when its user sent `ends_feed`. A feeder with no server now says every second that it exists.
+
+| For a mistyped address | Why not, or why |
+|---|---|
+| The user sends `ends_feed` | It is the likeliest first mistake, and the cure needs a token and curl. |
+| The claim lapses once the program stops | A feeder that crashed before it reached its server would be hidden again. |
+| The program withdraws it at an orderly stop | It needs another field, and a request while the program exits. Not built. |
+| **It ends when another feeder of that user first reports** | That is what a corrected address looks like. One that still runs is back within a second, and one that has ever reported a point never ends so. |
 
 On a trial site each start of the command made a token, and revoked the last one of that name. Naming it by the whole address would still have done so for two copies of one server, so all copies now share one token.
 
@@ -44,5 +51,7 @@ Two copies at a server that serves only its newest client took it from each othe
 ## Refusals in place of guesses
 
 A gateway that had stood still dated an untimed report by the kernel's record of the last byte's arrival. A large body's last byte comes only after the gateway wakes. It now refuses untimed reports on connections from before a standstill of 0.5 s, and takes no heartbeat from them.
+
+The command made the same guess. When it woke from a pause, it dated what lay in its socket by the present, and vouched for it. If its server had given up on it meanwhile, an old opening then overruled another copy's later closing. It now drops a link after a standstill of a second, which is the least that a server waits, and the new link's scan gives the present. Dating those messages by the pause's start would have missed the ones that the server had queued behind them.
 
 An order to close a line overruled the switches of its bays, which in a RAW model were found by their shape. A bar with only that bay looked like a part of it, and its coupler was overruled. A bay now ends at its first breakers, and goes on only along disconnectors that reach a marked bar. The command names what still cuts the line off.

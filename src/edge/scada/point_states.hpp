@@ -27,6 +27,7 @@ class PointStates {
   // The points that haven't come since it began are returned, and their last values become doubtful.
   Batch end_scan(Instant now, iec104::CommonAddress station);
 
+  [[nodiscard]] bool has_any_value() const { return last_turn_ > 0; }
   [[nodiscard]] bool has_unsent() const { return !unsent_.empty(); }
   Batch take_unsent(std::size_t most);  // Changes go before what a scan only repeats, and the oldest first.
   void put_back(const Batch& batch);    // Behind the others of their kind, so that every row has its turn.

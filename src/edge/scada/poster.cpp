@@ -11,7 +11,7 @@ constexpr std::size_t answer_bytes_max = 1 << 20;
 constexpr Duration pause_between_posts = 20ms;  // So a chattering point costs a gateway little.
 // A frozen gateway then leaves time for the next to make a change take effect within a second.
 constexpr Duration first_patience = 500ms;
-constexpr Duration model_poll_interval = 1s;
+constexpr Duration poll_interval = 1s;
 constexpr std::size_t patience_doublings_max = 4;
 
 }  // namespace
@@ -32,13 +32,13 @@ Poster::Poster(net::Loop& loop, const site::Site& site, PosterOptions options, P
 }
 
 void Poster::offer(bool is_current) {
-  is_current_ = is_current;
-  // Its answer also tells of a new model, which may have the points that this one lacks.
-  const Duration interval =
-      std::min(options_.stale_after / 6, unknown_rows_.empty() ? Duration::max() : model_poll_interval);
-  const bool is_heartbeat_due =
-      is_current && model_ && (!saved_at_ || net::steady_clock() - *saved_at_ >= interval);
-  if (!is_busy_ && (states_.has_unsent() || is_heartbeat_due)) post();
+  is_current_ = is_current && states_.has_any_value();
+  // An answer also tells of a new model, which may have the points that this one lacks. And the site learns
+  // of a feeder that has no server only from its requests.
+  const Duration interval = std::min(options_.stale_after / 6,
+                                     is_current_ && unknown_rows_.empty() ? Duration::max() : poll_interval);
+  const bool is_due = !saved_at_ || net::steady_clock() - *saved_at_ >= interval;
+  if (!is_busy_ && (states_.has_unsent() || is_due)) post();
 }
 
 // In HTTP/1.0 an answer has no chunks, and ends with its connection.
@@ -48,17 +48,18 @@ void Poster::post() {
   answer_.clear();
   // While rows are left waiting or the server is silent, the site's positions may be out of date, however
   // many requests reach it.
-  const Duration stale_after = states_.has_unsent() || !is_current_ ? 0s : options_.stale_after;
-  const bool ends_scan = was_asked_for_scan_ && stale_after > 0s && states_.has_scanned_all();
-  const auto on_open = [this, stale_after, ends_scan] {
+  const bool is_whole = !states_.has_unsent() && is_current_;
+  const bool ends_scan = was_asked_for_scan_ && states_.has_scanned_all();
+  const auto on_open = [this, is_whole, ends_scan] {
+    const bool vouches = is_whole && is_current_;  // It may have learnt since that it had stood still.
     // Any node's certificate would pass the handshake, and a concentrator must not get the token.
     if (options_.tls &&
         (stream_->peer().role != Role::gateway || stream_->peer().name != gateways_.front().name))
       return try_another("another node answers at its address");
     nlohmann::json request{{"feeder", options_.feeder},
-                           {"stale_after_s", to_seconds(stale_after)},
+                           {"stale_after_s", vouches ? to_seconds(options_.stale_after) : 0},
                            {"points", states_.reports_of(batch_)}};
-    if (ends_scan) request["ends_scan"] = true;
+    if (vouches && ends_scan) request["ends_scan"] = true;
     const std::string body = request.dump();
     stream_->write(
         as_bytes(fmt::format("POST /api/v1/topology HTTP/1.0\r\nHost: {}\r\n{}Content-Type: "
@@ -108,7 +109,8 @@ void Poster::take_answer(const std::string& cause_of_end) {
     if (std::exchange(model_, model).value_or(model) != model) states_.want_all_scanned();
     const bool needs_scan = is_current_ && answer.value("needs_scan", false);
     if (!std::exchange(was_asked_for_scan_, needs_scan) && needs_scan) states_.want_all_scanned();
-    if (!saved_at_ || failures_ > 0) log::info("reports are being saved through {}", gateways_.front().name);
+    if ((is_current_ || !batch_.empty()) && !std::exchange(has_told_of_saving_, true))
+      log::info("reports are being saved through {}", gateways_.front().name);
     saved_at_ = net::steady_clock();
   } else {
     return try_another(error);
@@ -133,6 +135,7 @@ void Poster::note_unknown(const nlohmann::json& answer) {
 void Poster::try_another(const std::string& cause) {
   const std::string failure = fmt::format("{} saved no reports: {}", gateways_.front().name, cause);
   if (failures_told_.insert(failure).second) log::warn("{}", failure);
+  has_told_of_saving_ = false;
   states_.put_back(batch_);
   std::ranges::rotate(gateways_, gateways_.begin() + 1);
   end_request(++failures_ % gateways_.size() == 0 ? first_patience : 0s);

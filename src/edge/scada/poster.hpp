@@ -23,7 +23,8 @@ class Poster {
   Poster(net::Loop& loop, const site::Site& site, PosterOptions options, PointStates& states);
 
   // Call it after news, and a few times a second. While `is_current`, the site is told that the feed lives.
-  // If the credential is refused before anything is saved, an Error leaves the loop.
+  // Otherwise it is told only that this feeder exists, so that the feed is stale even if it never was
+  // current. If the credential is refused before anything is saved, an Error leaves the loop.
   void offer(bool is_current);
 
  private:
@@ -49,6 +50,7 @@ class Poster {
   std::optional<Duration> saved_at_;
   std::size_t failures_ = 0;  // In a row.
   std::set<std::string> failures_told_;
+  bool has_told_of_saving_ = false;  // Since the last failure.
   std::set<std::size_t> unknown_rows_;
   std::optional<std::string> model_;  // The last that an answer named. Empty if answers have named none.
 };

@@ -7,6 +7,7 @@ namespace meridian::scada {
 namespace {
 
 constexpr Duration reader_tick = 100ms;
+constexpr Duration reader_standstill_max = 1s;
 
 Session::Clocks clocks() { return {net::steady_clock(), wall_clock()}; }
 
@@ -47,6 +48,7 @@ void ServerReader::dial() {
   dialled_at_ = net::steady_clock();
   const auto on_open = [this] {
     session_ = std::make_unique<Session>(states_, options_, clocks());
+    served_at_ = net::steady_clock();
     serve({});
   };
   stream_ = std::make_unique<net::Stream>(
@@ -58,6 +60,9 @@ void ServerReader::dial() {
 }
 
 void ServerReader::serve(ByteView bytes) {
+  // What has waited in the socket would pass for new, and could undo a later report of another feeder's.
+  if (const Duration now = net::steady_clock(); now - std::exchange(served_at_, now) > reader_standstill_max)
+    return give_up("this program has stood still, and can't date what came meanwhile");
   try {
     session_->receive(clocks(), bytes);
     stream_->write(session_->take_output());
@@ -104,6 +109,7 @@ void ServerReader::tick() {
   } else if (!stream_ && net::steady_clock() >= redial_at_) {
     dial();
   }
+  on_news_();
 }
 
 }  // namespace meridian::scada

@@ -18,7 +18,7 @@ Server parse_server(std::string_view text, const std::filesystem::path& site_fol
 // Keeps a session with one of these servers, which have the same points, and takes the next when it fails.
 class ServerReader {
  public:
-  // `on_news` follows whatever may have changed the states.
+  // `on_news` follows whatever may have changed the states, and comes ten times a second besides.
   ServerReader(net::Loop& loop, std::vector<Server> servers, SessionOptions options, PointStates& states,
                std::function<void()> on_news);
 
@@ -41,7 +41,7 @@ class ServerReader {
   devices::PartnerWatch partner_;
   RedialPause pause_{options_.stale_after / 2};
   bool has_served_ = false;  // The present link.
-  Duration dialled_at_{}, redial_at_{};
+  Duration dialled_at_{}, redial_at_{}, served_at_{};
   net::Timer timer_;
 };
 

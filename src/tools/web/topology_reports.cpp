@@ -119,6 +119,11 @@ FeederWord read_feeder_word(const Request& request, const Json& body) {
           from_seconds(stale_after_s.get<double>()), flag("ends_scan"), flag("ends_feed")};
 }
 
+// Its feeder has neither reported a point nor vouched for any.
+bool has_had_no_source(const switching::Report& heartbeat) {
+  return heartbeat.quality == grid::Quality::invalid;
+}
+
 // As far as the stores have told by now.
 std::vector<switching::Report> heartbeats_of_user(switching::Feed& stores, switching::PointId heartbeat) {
   std::vector<switching::Report> held = stores.read_beside({{switching::Report{heartbeat}}}, 0s);
@@ -246,14 +251,20 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
                           switching::needs_scan(points->all(), held(), reports, restore->by.issued);
   if (needs_scan) outcome["needs_scan"] = true;
   carry_over(*request.site, model, request.site->settings.rate.at_or_before(now), reports);
-  if (word.ends_feed) {
-    for (const switching::Report& beat : heartbeats)
+  const bool has_source = word.stale_after > 0s || !numbers.empty();
+  const bool begins = is_a_feeder && has_read && (!is_known || (has_source && has_had_no_source(*own)));
+  // One that never reached its source was most likely this one with a mistyped address. If it is another, and
+  // still runs, it comes back with its next request.
+  for (const switching::Report& beat : heartbeats) {
+    if (word.ends_feed || (begins && has_source && has_had_no_source(beat) && beat.point != word.heartbeat))
       reports.push_back(switching::heartbeat(beat.point, now, 0s));
-  } else if (vouches && !needs_scan) {
+  }
+  if (!word.ends_feed && vouches && !needs_scan) {
     reports.push_back(switching::heartbeat(word.heartbeat, now, word.stale_after));
-  } else if (is_a_feeder && has_read && !is_known) {
+  } else if (!word.ends_feed && begins) {
     // It is a feeder from now on, and stale until it vouches for its points.
-    reports.emplace_back(switching::heartbeat(word.heartbeat, now)).quality = grid::Quality::doubtful;
+    reports.emplace_back(switching::heartbeat(word.heartbeat, now)).quality =
+        has_source ? grid::Quality::doubtful : grid::Quality::invalid;
   }
   if (!stores.save(reports, saving_patience, request.machine_lead))
     throw HttpError(504,

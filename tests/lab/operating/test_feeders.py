@@ -2,15 +2,17 @@
 
 import json
 import shutil
+import signal
 import socket
 import ssl
 import time
 from http.client import HTTPConnection
 from unittest.mock import patch
 
+import pytest
 from asking import line, open_points, report, running, scada_api, topology
 from circuit import chain
-from harness import wait_for, write_rows
+from harness import end, wait_for, write_rows
 from http_client import Api
 from lab import promise, soon
 from operating.test_restores import back_up, lose_and_restore
@@ -44,6 +46,45 @@ def test_a_live_feeder_hides_no_dead_one_until_that_is_ended_or_removed(lab):
     site.run("user remove", "north")
     await_stale()
     assert not topology(live)["feed"]["stale"] and len(open_points(live)) == 1
+
+
+@pytest.mark.parametrize("fault", ["refuses", "is silent", "has other points"])
+def test_a_feeder_that_has_never_had_a_position_makes_the_feed_stale_until_it_is_corrected(lab, fault):
+    def await_stale(*users):
+        def is_so():
+            post(live, stale_after_s=60)
+            return topology(live)["feed"]["stale_feeders"] == list(users)
+
+        wait_for(is_so, f"just {users} to be stale")
+
+    site = running(lab, chain(4))
+    live, port = scada_api(site), lab.enter_context(socket.socket())
+    port.bind(("127.0.0.1", 0))
+    if fault == "is silent":
+        port.listen()
+    wrong = "iec104://%s:%d" % port.getsockname()
+    if fault == "has other points":
+        wrong = Server({9: True}).address
+    write_rows(table := lab.folder / "points.csv", [{"ioa": 1, "bus": 1, "to_bus": 2}])
+    feeder = site.spawn("scada", wrong, "--points", table)
+    await_stale("trial-scada")
+    own = Api(site, token=(site.folder / "credentials/scada.token").read_text())
+    post(own, ends_feed=True)
+    await_stale("trial-scada")
+    end(feeder)
+    await_stale("trial-scada")
+    site.spawn("scada", Server({1: False}).address, "--points", table)
+    wait_for(lambda: open_points(live), "the opening")
+    await_stale()
+
+
+def test_a_new_feeder_ends_no_dead_one_that_has_reported_a_point(lab):
+    api = scada_api(running(lab, chain(4)))
+    post(api, feeder="north", stale_after_s=0)
+    post(api, feeder="north", stale_after_s=0, points=[line(1, 2, False)])
+    post(api, feeder="south", points=[line(2, 3, False)])
+    wait_for(lambda: len(open_points(api)) == 2, "both openings")
+    assert topology(api)["feed"]["stale"]
 
 
 def test_scada_leaves_a_link_that_its_server_has_muted(lab):
@@ -98,6 +139,23 @@ def test_a_gateway_that_wakes_does_not_date_a_large_report_by_the_present(lab):
         time.sleep(0.5)
         site.resume("gateway-1")
         promise(not soon(lambda: open_points(other), 6), "the earlier report has undone the later one")
+
+
+def test_a_feeder_that_wakes_neither_reports_nor_vouches_for_what_it_was_sent_meanwhile(lab):
+    site, server = running(lab, chain(4)), Server({1: True, 2: False})
+    write_rows(table := lab.folder / "points.csv", [{"ioa": n, "bus": n, "to_bus": n + 1} for n in (1, 2)])
+    feeder = site.spawn("scada", server.address, "--points", table, "--stale-after", 2)
+    other = scada_api(site)
+    wait_for(lambda: open_points(other), "a scan")
+    feeder.send_signal(signal.SIGSTOP)
+    lab.callback(feeder.send_signal, signal.SIGCONT)
+    server.report(1, False)
+    server._answer = lambda frame: None
+    post(other, points=[line(1, 2, True)], stale_after_s=0)
+    wait_for(lambda: topology(other)["feed"]["stale"], "the feed to be stale")
+    feeder.send_signal(signal.SIGCONT)
+    promise(not soon(lambda: len(open_points(other)) > 1 or not topology(other)["feed"]["stale"], 5),
+            "an old message has passed for new")
 
 
 def test_a_second_feeder_is_asked_for_a_scan_after_a_restore(lab):
