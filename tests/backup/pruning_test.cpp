@@ -41,6 +41,17 @@ TEST(Pruning, RemovesJustWhatWasDeletedAndThePresentPolicyWouldDelete) {
     const store::ByKind<WindowSet> past_time{any_windows(), any_windows()};
 
     const Deleted gone = prunable(recorded, past_time, site, now);
+    require_still_prunable(gone, site, now);
+    // A hold that comes during the run stops it, unless the run takes nothing of that window.
+    site::Site later = site;
+    const Window late = first + seed % count;
+    later.holds.push_back({"late", archive::first_slot_of(late), archive::first_slot_of(late) + 1});
+    if (gone.blocks.frames.contains(late) || gone.blocks.estimates.contains(late) ||
+        gone.summaries.contains(late)) {
+      ASSERT_THROW(require_still_prunable(gone, later, now), Error) << seed;
+    } else {
+      require_still_prunable(gone, later, now);
+    }
     const site::RetentionTimes times(site.settings);
     for (Window window = first; window < first + count; ++window) {
       const Slot from = archive::first_slot_of(window), until = archive::first_slot_of(window + 1);

@@ -235,7 +235,8 @@ std::map<Window, Prints> ask_for_pages(Sources& sources) {
 }  // namespace
 
 BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
-                     const std::function<Instant()>& cluster_time, const CopySiteFiles& copy_site_files,
+                     const std::function<Instant()>& cluster_time,
+                     const std::function<site::SitePtr()>& latest_site, const CopySiteFiles& copy_site_files,
                      BackupFolder& folder, const BackupOptions& options) {
   const Digest site_id = sha256(as_bytes(read_file(site->folder / site::certificates_name)));
   if (folder.manifest().site == Digest{}) folder.commit({site_id});
@@ -246,7 +247,11 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   await_first_receipts(site, dial, cluster_time);
   const Instant now = cluster_time();
   Sources sources(site, dial, options.bytes_per_second_max);
-  if (options.makes_room) make_room(folder, sources.ask_what_may_be_pruned(now), options.on_damage);
+  if (options.makes_room) {
+    const Deleted to_prune = sources.ask_what_may_be_pruned(now);
+    make_room(
+        folder, to_prune, [&] { require_still_prunable(to_prune, *latest_site(), now); }, options.on_damage);
+  }
   const Manifest before = folder.manifest();
   Manifest after{site_id, before.run + 1, now, site->settings.rate.per_second};
   after.restored = restored;
@@ -300,6 +305,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   BackupResult result{sources.bytes_received()};
   after.estimates_before = std::max(before.estimates_before, site->slot_at(cluster_time()) + 1);
   after.site_files = copy_site_files(result.completeness);
+  if (options.prunes) require_still_prunable(pruned, *latest_site(), now);
   folder.commit(after);
   folder.remove_unnamed_files();
   if (!pruned.summaries.empty()) {

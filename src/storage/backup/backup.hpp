@@ -26,7 +26,8 @@ using CopySiteFiles = std::function<std::vector<FileCopy>(archive::Completeness&
 
 // Adds all that was saved so far. If this throws Error, the folder still holds the backup that it held.
 BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
-                     const std::function<Instant()>& cluster_time, const CopySiteFiles& copy_site_files,
+                     const std::function<Instant()>& cluster_time,
+                     const std::function<site::SitePtr()>& latest_site, const CopySiteFiles& copy_site_files,
                      BackupFolder& folder, const BackupOptions& options);
 
 struct Contents {

@@ -11,8 +11,10 @@ namespace meridian::backup {
 namespace {
 
 // The side files may be from before the deletion, so the backup stops vouching for these windows.
-void commit_pruning(BackupFolder& folder, std::size_t page, PageIndex index, const WindowSet& windows) {
+void commit_pruning(BackupFolder& folder, std::size_t page, PageIndex index, const WindowSet& windows,
+                    const std::function<void()>& confirm) {
   if (windows.empty()) return;
+  confirm();
   Manifest next = folder.manifest();
   next.pages[page].run = ++next.run;
   next.settled = WindowSet(next.settled).without(windows).spans();
@@ -49,7 +51,8 @@ bool prune_entry(const BackupFolder& folder, WindowEntry& entry, const Deleted& 
   return true;
 }
 
-void prune_in_steps(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_damage) {
+void prune_in_steps(BackupFolder& folder, const Deleted& deleted, const std::function<void()>& confirm,
+                    const OnDamage& on_damage) {
   for (std::size_t page = 0; page < folder.manifest().pages.size(); ++page) {
     std::optional<PageIndex> index = folder.read_index(folder.manifest().pages[page]);
     if (!index) continue;
@@ -58,9 +61,10 @@ void prune_in_steps(BackupFolder& folder, const Deleted& deleted, const OnDamage
       if (!prune_entry(folder, entry, deleted, on_damage)) continue;
       uncommitted.add(WindowSet::of(entry.window));
       // What is left of a window has just been written beside all that it had.
-      if (!entry.generations.empty()) commit_pruning(folder, page, *index, std::exchange(uncommitted, {}));
+      if (!entry.generations.empty())
+        commit_pruning(folder, page, *index, std::exchange(uncommitted, {}), confirm);
     }
-    commit_pruning(folder, page, *index, uncommitted);
+    commit_pruning(folder, page, *index, uncommitted, confirm);
   }
 }
 
@@ -76,7 +80,7 @@ std::int64_t hollow_segment(const BackupFolder& folder, store::SegmentId id, con
   // Another name for the file may be in a copy of the backup, which isn't being pruned.
   if (struct stat status{}; fstat(descriptor, &status) != 0 || status.st_nlink != 1) return 0;
   const auto bytes_taken = [&] {
-    struct stat status{};
+    struct stat status {};
     return fstat(descriptor, &status) == 0 ? status.st_blocks * S_BLKSIZE : 0;
   };
   // Neighbours make one hole, as only whole blocks of the disk are freed.
@@ -115,12 +119,14 @@ bool hollow_some_segments(const BackupFolder& folder, const Deleted& deleted) {
 
 }  // namespace
 
-void make_room(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_damage) {
+void make_room(BackupFolder& folder, const Deleted& deleted, const std::function<void()>& confirm,
+               const OnDamage& on_damage) {
   store::Reserve::give_up(folder.disk());
   folder.remove_unfinished_runs();
   try {
-    prune_in_steps(folder, deleted, on_damage);
+    prune_in_steps(folder, deleted, confirm, on_damage);
   } catch (const DiskFull& full) {
+    confirm();
     if (hollow_some_segments(folder, deleted)) throw RoomFreed("{}", full.what());
     throw;
   }

@@ -14,7 +14,9 @@ class RoomFreed : public Error {
 // A run frees nothing until it has finished, which it can't on a full disk. This removes the `deleted`
 // blocks in steps that need little room, and commits each. It fetches nothing.
 // If a step lacks even that, it turns some of those blocks into holes in their files, and throws RoomFreed.
-void make_room(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_damage);
+// It calls `confirm` before each step, which stops it by throwing.
+void make_room(BackupFolder& folder, const Deleted& deleted, const std::function<void()>& confirm,
+               const OnDamage& on_damage);
 
 // Not every file system makes holes, so each run sets aside the room for those steps.
 void keep_room_for_pruning(const BackupFolder& folder);

@@ -24,4 +24,14 @@ Deleted prunable(const Deleted& recorded, const store::ByKind<archive::WindowSet
   return removable;
 }
 
+void require_still_prunable(const Deleted& to_prune, const site::Site& site, Instant now) {
+  const Deleted still = prunable(to_prune, to_prune.blocks, site, now);
+  const auto keeps_some = [&](store::Kind kind) {
+    return !to_prune.blocks[kind].without(still.blocks[kind]).empty();
+  };
+  if (std::ranges::any_of(store::kinds, keeps_some) || !to_prune.summaries.without(still.summaries).empty())
+    throw Error(
+        "a hold or a longer retention time was saved during this run, so it has stopped: run it again");
+}
+
 }  // namespace meridian::backup

@@ -19,4 +19,8 @@ struct Deleted {
 Deleted prunable(const Deleted& recorded, const store::ByKind<archive::WindowSet>& past_time,
                  const site::Site& site, Instant now);
 
+// A run can take hours, so it calls this with the latest site before it removes anything for good. Throws
+// Error if that site's holds or retention times keep some of what it was `to_prune`.
+void require_still_prunable(const Deleted& to_prune, const site::Site& site, Instant now);
+
 }  // namespace meridian::backup

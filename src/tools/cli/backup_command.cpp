@@ -49,6 +49,10 @@ int take(Options& options) {
   };
   BackupFolder folder(options.backup, BackupFolder::Use::writing, options.copying.on_damage);
   const site::SitePtr site = change_client.site();
+  const auto latest_site = [&] {
+    change_client.refresh();
+    return change_client.site();
+  };
   const auto copy_site_files = [&](archive::Completeness& completeness) {
     change_client.refresh();
     std::set<Digest> filed;  // A restored site's folder may have foreign ones too.
@@ -61,7 +65,8 @@ int take(Options& options) {
   };
   const backup::BackupResult result = backup::back_up(
       site, archive::dial_with(site, site::user_credential(*site)),
-      [&] { return operations::cluster_time(change_client); }, copy_site_files, folder, options.copying);
+      [&] { return operations::cluster_time(change_client); }, latest_site, copy_site_files, folder,
+      options.copying);
   fmt::print("Backed up what was saved by {}. This run fetched {:.1f} MB.\n",
              format_time(folder.manifest().taken), megabytes(result.bytes_fetched));
   return report(result.completeness);
