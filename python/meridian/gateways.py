@@ -13,7 +13,7 @@ from typing import BinaryIO, TypeVar
 from urllib.parse import urlencode, urlsplit
 
 from .names import Lookup
-from .site import Site, holder_of
+from .site import Site, holder_of, is_revoked
 from .wire import Refused
 
 Result = TypeVar("Result")
@@ -73,7 +73,7 @@ class Gateways:
             if tls:
                 connection.sock = tls.wrap_socket(connection.sock)
                 holder = holder_of(connection.sock)
-                if holder.role != "gateway" or holder.serial in self._site.revoked_serials:
+                if holder.role != "gateway" or is_revoked(holder.serial, self._site.revoked_serials):
                     raise ConnectionError("the certificate is not a gateway's")
             connection.request("GET", path)
             yield connection.getresponse()

@@ -5,7 +5,7 @@ from __future__ import annotations
 import random
 import time
 
-from .site import Gateway, Site
+from .site import Gateway, Site, is_revoked
 
 # A gateway that failed is left alone for a random time up to a limit, which doubles with each failure in a
 # row. The randomness spreads a crowd that lost it at the same moment.
@@ -68,7 +68,7 @@ class Roster:
         return changes >> COUNT_BITS < self._changes >> COUNT_BITS
 
     def admits(self, gateway: Gateway, serial: str | None) -> bool:
-        return gateway in self._in_turn and serial not in self._revoked_serials
+        return gateway in self._in_turn and not is_revoked(serial or "", self._revoked_serials)
 
     def next_apart_from(self, taken: list[Gateway], searching: bool = False) -> Gateway | None:
         """It comes from the data centre with the fewest of those taken, so that one loss spares some.

@@ -6,11 +6,13 @@ import json
 import os
 import ssl
 import tomllib
+from collections.abc import Collection
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
 GATEWAYS_FORMAT = 1
+NODE_MARK = "4E4F4445"  # It follows the epoch in the serial number of a restored site's node.
 
 
 class Gateway(NamedTuple):
@@ -32,6 +34,12 @@ def holder_of(link: ssl.SSLSocket) -> Holder:
     subject = dict(part[0] for part in certificate["subject"])
     role, name = subject.get("organizationalUnitName"), subject.get("commonName")
     return Holder(role, name, certificate["serialNumber"])
+
+
+def is_revoked(serial: str, listed: Collection[str]) -> bool:
+    """A restored site also lists "before-" and its epoch, which stands for every older certificate."""
+    own = "before-" + (serial[:8] if serial[8:16] == NODE_MARK else "00000000")
+    return serial in listed or any(one.startswith("before-") and one > own for one in listed)
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ import fcntl
 import random
 import re
 import shutil
+import signal
 import subprocess
 import time
 from datetime import datetime, timezone
@@ -98,7 +99,8 @@ def test_a_backup_keeps_its_good_keys_and_restores_beside_stray_files(idle_clust
         assert "another command is using" in cluster.run("backup", backup, check=False).stderr
     assert verify(backup).returncode == 0
     restore(cluster, backup)
-    assert {name: (cluster.folder / name).read_bytes() for name in spoilers} == good
+    del good["credentials/store-1.pem"]  # Every node gets a new one. `verify` has checked this copy.
+    assert {name: (cluster.folder / name).read_bytes() for name in good} == good
     meridian("audit", users / "ana")
 
 
@@ -184,6 +186,25 @@ def test_the_only_copy_outlasts_stopped_prunes_mending_and_the_restored_retentio
     assert frames(cluster, window) == saved
     cluster.run("hold", "restored", "--release", "--all")
     wait_for(lambda: not frames(cluster, window), "the hold to end")
+
+
+@pytest.mark.parametrize("change", ["hold", "retention"])
+def test_a_prune_spares_what_a_change_during_its_run_keeps(with_a_window, tmp_path, change):
+    cluster, window = with_a_window
+    backup, saved = tmp_path / "backup", frames(cluster, window)
+    cluster.run("backup", backup)
+    cluster.run("retention", 10)
+    wait_for(lambda: not list(cluster.folder.glob(f"data/**/{window:012}-*.segment")), "the window to go")
+    indexes = set(backup.glob("archive/*/index-*[0-9]"))
+    run = cluster.spawn("backup", backup, "--prune", "--mb-per-s", 0.03)
+    wait_for(lambda: set(backup.glob("archive/*/index-*[0-9]")) - indexes, "its first checkpoint")
+    run.send_signal(signal.SIGSTOP)
+    cluster.run(change, *(("late", *span(*times_of(window))) if change == "hold" else (0,)))
+    run.send_signal(signal.SIGCONT)
+    run.wait(120)
+    cluster.run("backup", backup, "--prune")
+    restore(cluster, backup)
+    assert frames(cluster, window) == saved
 
 
 @pytest.mark.parametrize("way", ["at once", "secret later", "higher keys"])

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "site/gateway_list.hpp"
 #include "site/small_site.hpp"
 
 namespace meridian::site {
@@ -25,6 +26,22 @@ TEST(Credentials, ARemovalVoidsARenewalThatDidntKnowOfItInEitherOrder) {
     const SitePtr site = apply_changes(added, {unaware}, test_time);
     EXPECT_EQ(site->revoked_serials.named, std::set<std::string>{"NEW"}) << renewal_sequence;
     EXPECT_FALSE(authenticate_token(*site, "secret")) << renewal_sequence;
+  }
+}
+
+TEST(Credentials, ARestoredSiteTakesOnlyTheNodesOfItsOwnEpochAndLaterOnes) {
+  constexpr std::uint32_t epoch = 0x6B000000;
+  const trust::Holder authority(trust::make_authority_pem(test_time), "authority");
+  const auto serial_of = [&](Role role, std::uint32_t issued_in) {
+    return authority.issue(role, "one", "", test_time, 1h, issued_in).facts.identity.serial;
+  };
+  const RevokedSerials revoked{.on_record = std::make_shared<std::set<std::uint64_t>>(), .epoch = epoch};
+  for (const std::uint32_t issued_in : {0U, epoch - 1, epoch, epoch + 1}) {
+    const std::string serial = serial_of(Role::gateway, issued_in);
+    EXPECT_EQ(revoked.contains(serial), issued_in < epoch) << issued_in;
+    EXPECT_EQ(is_listed_as_revoked({"AB", "before-6B000000"}, serial), issued_in < epoch) << issued_in;
+    EXPECT_FALSE(is_listed_as_revoked({"AB", "FF"}, serial));
+    EXPECT_EQ(revoked.contains(serial_of(Role::operator_, issued_in)), issued_in != epoch) << issued_in;
   }
 }
 

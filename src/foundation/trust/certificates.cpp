@@ -6,6 +6,7 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/error.hpp"
 #include "trust/signing.hpp"
@@ -77,6 +78,9 @@ Key make_key() {
   return key;
 }
 
+// It follows the epoch in a node's serial number, which could otherwise be any random one's beginning.
+constexpr std::string_view node_mark = "NODE", node_mark_in_hex = "4E4F4445";
+
 // Lacks its issuer, extensions and signature.
 Certificate draft_certificate(EVP_PKEY* key, std::string_view unit, std::string_view name, Instant now,
                               Duration life, std::uint32_t epoch = 0) {
@@ -86,6 +90,8 @@ Certificate draft_certificate(EVP_PKEY* key, std::string_view unit, std::string_
   auto number = random_secret();
   for (unsigned i = 0; epoch != 0 && i < sizeof epoch; ++i)
     number[i] = static_cast<std::uint8_t>(epoch >> (24 - 8 * i));
+  if (const auto role = parse_role(unit); epoch != 0 && role && is_node(*role))
+    std::ranges::copy(node_mark, number.begin() + sizeof epoch);
   const Owned<BIGNUM, BN_free> serial(BN_bin2bn(number.data(), 16, nullptr));
   BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(draft));
   ASN1_TIME_set(X509_getm_notBefore(draft), std::chrono::system_clock::to_time_t(now - backdating));
@@ -187,6 +193,15 @@ IssuedCredential Holder::issue(Role role, const std::string& name, const std::st
   if (!host.empty()) extensions.emplace_back(NID_subject_alt_name, alternative_names(host));
   finish_certificate(certificate.get(), extensions, parts_->certificate.get(), parts_->key.get());
   return {*facts_of(certificate.get()), to_pem(certificate.get(), key.get())};
+}
+
+std::uint32_t epoch_of_node(std::string_view serial) {
+  constexpr std::size_t digits = 8;
+  std::uint32_t epoch = 0;
+  const std::string_view head = serial.substr(0, digits);
+  if (serial.substr(head.size()).starts_with(node_mark_in_hex))
+    std::from_chars(head.data(), head.data() + head.size(), epoch, 16);
+  return epoch;
 }
 
 std::string make_authority_pem(Instant now) {

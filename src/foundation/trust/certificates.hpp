@@ -46,6 +46,10 @@ class Holder {
   std::shared_ptr<const Parts> parts_;
 };
 
+// The epoch in which a node's certificate was issued, by its serial number. 0 for any other certificate, and
+// for one that an earlier release issued.
+std::uint32_t epoch_of_node(std::string_view serial);
+
 // A new authority's certificate, then its private key.
 std::string make_authority_pem(Instant now);
 

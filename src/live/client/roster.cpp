@@ -1,7 +1,5 @@
 #include "client/roster.hpp"
 
-#include "site/identifies.hpp"
-
 namespace meridian::client {
 
 Roster::Roster(site::SitePtr site, std::string first) : site_(std::move(site)), first_(std::move(first)) {
@@ -23,11 +21,11 @@ void Roster::learn(site::GatewayList list, const site::GroupGateways& of_groups)
     return !takes_relays && gateway.name != first_ && is_relay(gateway.name);
   });
   if (list.changes < changes_known_ || list.gateways.empty()) return;
-  // A restore brings back the certificates that the lost site had retired since its backup.
-  if (list.epoch() > changes_known_ >> site::GatewayList::count_bits) revoked_serials_.named.clear();
+  // A restore may bring back the certificates that the lost site had retired since its backup.
+  if (list.epoch() > changes_known_ >> site::GatewayList::count_bits) revoked_serials_.clear();
   changes_known_ = list.changes;
   list.gateways.insert(list.gateways.end(), of_groups.gateways.begin(), of_groups.gateways.end());
-  revoked_serials_.named.insert(list.revoked_serials.begin(), list.revoked_serials.end());
+  revoked_serials_.insert(list.revoked_serials.begin(), list.revoked_serials.end());
   if (std::ranges::is_permutation(in_turn_, list.gateways, {}, &Entry::gateway)) return;
   in_turn_.clear();
   for (const site::GatewayAddress& gateway : list.gateways) in_turn_.push_back({gateway});
@@ -40,7 +38,8 @@ void Roster::set_site(site::SitePtr site) {
 }
 
 bool Roster::admits(const site::GatewayAddress& gateway, const Identity& shown) const {
-  return site::identifies(shown, Role::gateway, gateway.name, revoked_serials_) &&
+  return shown.role == Role::gateway && shown.name == gateway.name &&
+         !site::is_listed_as_revoked(revoked_serials_, shown.serial) &&
          std::ranges::count(in_turn_, gateway, &Entry::gateway) > 0;
 }
 

@@ -64,7 +64,7 @@ class Roster {
   std::set<CellId> needed_;
   std::string first_;
   std::vector<Entry> in_turn_;
-  site::RevokedSerials revoked_serials_;
+  std::set<std::string> revoked_serials_;
   std::uint64_t changes_known_ = 0;
   std::minstd_rand random_{std::random_device{}()};
 };

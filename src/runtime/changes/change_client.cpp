@@ -54,6 +54,13 @@ void warn_if_late(const site::Change& change, SlotRate rate) {
              format_time(now));
 }
 
+[[noreturn]] void refuse_other_copy(const site::Site& site, const std::string& node) {
+  throw OtherCopy(
+      "this folder is of the site as it was restored at {}, and {} is of another copy. Finish that restore; "
+      "or, to go on with the copy that runs, restore the folder again or take a new bundle",
+      format_time(site.history->epoch->by.issued), node);
+}
+
 }  // namespace
 
 ChangeClient::ChangeClient(site::SitePtr site, const Credential& credential)
@@ -104,13 +111,7 @@ bool ChangeClient::refresh_from(const site::NodeSpec& node, Duration timeout) {
   }
   if (!fetched.empty()) site_ = site::apply_changes(site_, fetched, wall_clock());
   if (holdings.current && site_->history->epoch && is_source(node.role)) {
-    if (!held.contains(site_->history->epoch->id)) {
-      throw OtherCopy(
-          "this folder is of the site as it was restored at {}, and {} is of another copy. Finish that "
-          "restore; or, "
-          "to go on with the copy that runs, restore the folder again or take a new bundle",
-          format_time(site_->history->epoch->by.issued), node.name);
-    }
+    if (!held.contains(site_->history->epoch->id)) refuse_other_copy(*site_, node.name);
     set_aside_revocations_unknown_to(held);
   }
   file(fetched);
@@ -128,7 +129,7 @@ void ChangeClient::set_aside_revocations_unknown_to(const std::set<Digest>& held
 
 void ChangeClient::refresh() {
   std::string first_cause;
-  std::set<std::string> out_of_touch, silent;
+  std::set<std::string> out_of_touch, silent, unrestored;
   for (const Duration timeout : {short_timeout, long_timeout}) {
     std::vector<site::NodeSpec> nodes = nodes_to_try();
     if (timeout == long_timeout) nodes.resize(std::min(nodes.size(), patient_tries));
@@ -138,6 +139,10 @@ void ChangeClient::refresh() {
         out_of_touch.insert(node.name);
       } catch (const OtherCopy&) {
         throw;
+      } catch (const node::FromBeforeRestore& error) {
+        // One such node must not stop the command, as it may be in the wrong hands.
+        first_cause = error.what();
+        silent.insert(*unrestored.insert(node.name).first);
       } catch (const Error& error) {
         if (first_cause.empty()) first_cause = error.what();
         silent.insert(node.name);
@@ -149,6 +154,7 @@ void ChangeClient::refresh() {
         "each node that answers is in touch with too few nodes. These answer: {}. These don't: {} ({})",
         fmt::join(out_of_touch, " "), fmt::join(silent, " "), silent.empty() ? "none" : first_cause);
   }
+  if (!unrestored.empty()) refuse_other_copy(*site_, *unrestored.begin());
   throw Error("the cluster is down or out of reach, or it refuses the credential of {} ({})", identity_.name,
               first_cause);
 }

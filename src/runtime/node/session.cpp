@@ -1,6 +1,7 @@
 #include "node/session.hpp"
 
 #include "site/identifies.hpp"
+#include "trust/certificates.hpp"
 
 namespace meridian::node {
 
@@ -9,8 +10,11 @@ Session::Session(const site::Site& site, const site::NodeSpec& node, net::TlsPtr
       stream_(loop_, {node.host, node.link_port}, std::move(tls),
               {.on_open =
                    [this, node, revoked = site.revoked_serials] {
-                     if (!site::identifies(stream_.peer(), node.role, node.name, revoked))
-                       failure_ = "it showed the wrong credential";
+                     const Identity& peer = stream_.peer();
+                     if (site::identifies(peer, node.role, node.name, revoked)) return;
+                     failure_ = "it showed the wrong credential";
+                     is_from_before_restore_ = site::identifies(peer, node.role, node.name, {}) &&
+                                               trust::epoch_of_node(peer.serial) < revoked.epoch;
                    },
                .on_message =
                    [this](ByteView message) {
@@ -38,6 +42,8 @@ void Session::wait_until(const std::function<bool()>& condition, Duration timeou
   net::Timer timer(loop_, [&] { expired = true; });
   timer.start_in(timeout);
   while (!condition()) {
+    if (is_from_before_restore_)
+      throw FromBeforeRestore("{}: its certificate is from before the restore", name_);
     if (failure_) throw Error("{}: {}", name_, *failure_);
     if (expired) throw Error("{}: no answer in {} s", name_, to_seconds(timeout));
     loop_.run_turn();

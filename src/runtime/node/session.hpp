@@ -8,6 +8,11 @@
 
 namespace meridian::node {
 
+// The node's certificate is older than the restore that the caller's folder is of.
+struct FromBeforeRestore : Error {
+  using Error::Error;
+};
+
 // A blocking connection to one node, for commands and query threads. One thread at a time.
 // The node sees a Peer with the credential's role; a gateway's credential gets a viewer's.
 class Session {
@@ -32,6 +37,7 @@ class Session {
   net::Loop loop_;
   std::deque<Bytes> received_;
   std::optional<std::string> failure_;
+  bool is_from_before_restore_ = false;
   net::Stream stream_;
 };
 

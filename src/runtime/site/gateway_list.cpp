@@ -5,9 +5,22 @@
 
 #include "site/folder.hpp"
 #include "site/groups.hpp"
+#include "site/history/epoch.hpp"
 #include "site/history/history.hpp"
 
 namespace meridian::site {
+namespace {
+
+constexpr std::string_view all_before = "before-";
+std::string all_before_epoch(std::uint32_t epoch) { return fmt::format("{}{:08X}", all_before, epoch); }
+
+}  // namespace
+
+bool is_listed_as_revoked(const std::set<std::string>& revoked_serials, const std::string& serial) {
+  const auto later = revoked_serials.upper_bound(all_before_epoch(trust::epoch_of_node(serial)));
+  return revoked_serials.contains(serial) ||
+         (later != revoked_serials.end() && later->starts_with(all_before));
+}
 
 GatewayList list_gateways(const Site& site) {
   GatewayList list;
@@ -19,6 +32,8 @@ GatewayList list_gateways(const Site& site) {
   list.changes =
       (std::uint64_t{site.revoked_serials.epoch} << GatewayList::count_bits) + site.history->changes.size();
   list.revoked_serials = site.history->revoked_gateway_serials;
+  if (has_only_new_nodes(*site.history))
+    list.revoked_serials.push_back(all_before_epoch(site.revoked_serials.epoch));
   return list;
 }
 

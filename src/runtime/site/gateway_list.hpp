@@ -21,7 +21,7 @@ struct GatewayList {
   static constexpr std::uint8_t kind = 0x89;
   std::uint64_t changes = 0;  // How many its maker knew of: a gateway may be behind its subscriber.
   std::vector<GatewayAddress> gateways;
-  std::vector<std::string> revoked_serials;  // Of gateways' certificates.
+  std::vector<std::string> revoked_serials;  // Of gateways' certificates: see is_listed_as_revoked.
   MERIDIAN_FIELDS(changes, gateways, revoked_serials)
 
   // A restored site may have fewer changes than its subscribers have seen the lost one make, so its epoch
@@ -44,6 +44,10 @@ struct GroupGateways {
   std::vector<Entry> gateways;
   MERIDIAN_FIELDS(gateways)
 };
+
+// A restored site can't name the certificates that the lost one issued after its backup. So its list has an
+// entry "before-" and its epoch in hexadecimal, which stands for all that are older than that.
+bool is_listed_as_revoked(const std::set<std::string>& revoked_serials, const std::string& serial);
 
 GatewayList list_gateways(const Site& site);
 GroupGateways list_group_gateways(const Site& site);

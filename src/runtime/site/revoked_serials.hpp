@@ -19,15 +19,11 @@ struct RevokedSerials {
   std::set<std::string> named;
   // A restored site can't name those that the lost one issued after the backup. So it takes only those that
   // it has on record, and those whose serial numbers begin with its epoch, which a node may have yet to hear
-  // of.
+  // of. It also takes the nodes of a later restore, from which alone its users' bundles can learn of that.
   std::shared_ptr<const std::set<std::uint64_t>> on_record;
   std::uint32_t epoch = 0;
 
-  [[nodiscard]] bool contains(const std::string& serial) const {
-    if (serial.empty()) return false;  // No certificate was shown, as at a trial site's HTTP port.
-    return named.contains(serial) || (on_record && !serial.starts_with(fmt::format("{:08X}", epoch)) &&
-                                      !on_record->contains(print_of_serial(serial)));
-  }
+  [[nodiscard]] bool contains(const std::string& serial) const;
 };
 
 }  // namespace meridian::site

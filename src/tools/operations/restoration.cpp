@@ -143,15 +143,19 @@ site::SitePtr record_change(const site::SitePtr& site, const changes::Draft& dra
   return changed;
 }
 
-// The folder's own user may have been removed too, or its certificate stolen. So whoever restores gets a new
-// one, unless the authority's key is lost.
+// Any node's certificate may have been revoked since the backup, and so may that of the folder's own user. So
+// the nodes and whoever restores get new ones, unless the authority's key is lost.
 void mark_as_restored(const site::Site& site, Instant backed_up, bool can_issue) {
   const trust::Holder signer = signer_of_restore(site);
   site::SerialsAtBackup serials;
   for (const auto& [holder, expires] : live_certificates(site)) {
     const bool stays =
         !is_user(holder.role) || (!can_issue && holder.serial == signer.facts().identity.serial);
-    (stays ? serials.in_force : serials.suspended).push_back(holder.serial);
+    if (can_issue && is_node(holder.role)) {
+      serials.revoked.push_back(holder);
+    } else {
+      (stays ? serials.in_force : serials.suspended).push_back(holder.serial);
+    }
   }
   const Instant now = wall_clock();
   site::write_change(*open_disk(site.folder / site::changes_name),
@@ -163,7 +167,12 @@ void mark_as_restored(const site::Site& site, Instant backed_up, bool can_issue)
   const site::SitePtr restored = site::load_site_despite_damage(site.folder);
   const std::string name = signer.facts().identity.name;
   changes::Draft draft;
-  issue_into(draft, *restored, {{Role::administrator, name, ""}});
+  std::vector<Applicant> applicants{{Role::administrator, name, ""}};
+  for (const site::NodeSpec& node : site.nodes) {
+    if (std::ranges::count(serials.revoked, node.name, &Identity::name) > 0)
+      applicants.push_back(applicant_for(node));
+  }
+  issue_into(draft, *restored, applicants);
   record_change(restored, draft);
   site::replace_file(site.folder / site::default_user_name, name + "\n");
 }
@@ -226,7 +235,8 @@ void reissue_lost_secrets(const site::SitePtr& site, FileFaults faults, Restored
       const std::string holder = holder_name(facts.identity);
       const fs::path file = site->credential_of(holder).holder_file;
       const site::NodeSpec* node = site->find_node(holder);
-      if (faults.contains(file.lexically_relative(site->folder)) ||
+      const bool is_new = trust::epoch_of_node(facts.identity.serial) == site->revoked_serials.epoch;
+      if ((faults.contains(file.lexically_relative(site->folder)) && !is_new) ||
           std::ranges::count(ended.holders, holder) > 0)
         applicants[holder] = {facts.identity.role, facts.identity.name, node != nullptr ? node->host : ""};
     }
@@ -289,6 +299,10 @@ RestoredSite restore_site(const backup::BackupFolder& backup, const fs::path& fo
       "The site will save frames, but make no estimates and serve only you, as anyone may have been removed "
       "since "
       "the backup. Repeat those removals and bans, and then run `meridian readmit SITE`.");
+  if (faults.contains(site::authority_key_name))
+    restored.notes.emplace_back(
+        "Without the authority's key the nodes keep their certificates, so repeat the revocations of those "
+        "too.");
   reissue_lost_secrets(site::load_site_despite_damage(staged.path()), faults, restored);
   if (!options.hosts.empty()) move_machines(site::load_site_despite_damage(staged.path()), options.hosts);
   hold_the_archive(site::load_site_despite_damage(staged.path()), backup.manifest(), restored);

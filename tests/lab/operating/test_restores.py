@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -16,6 +17,8 @@ from harness import BINARY, Watch, end, meridian, wait_for
 from http_client import Api
 from lab import edit_rows, estimates, following, let_pass, promise, soon
 from meridian import Estimate, Site, Subscription
+from meridian.roster import Roster
+from meridian.site import holder_of
 from shelves import saved_span
 from substations import mesh
 
@@ -303,6 +306,78 @@ def test_a_user_who_was_removed_since_the_backup_stays_out_after_a_restore(lab):
             "the removed user has opened a line")
     site.run("user remove", "ana")
     assert "ana" not in site.run("readmit").stdout and not gets_in(laptop)
+
+
+def node_is_accepted(site, name, certificate):
+    """Whether the site deals with that node once it shows that certificate."""
+    own = site.folder / f"credentials/{name}.pem"
+    kept = own.read_bytes()
+    site.kill(name)
+    own.write_bytes(certificate)
+    site.launch(name)
+
+    def answer():
+        return next(node for node in site.status()["nodes"] if node["name"] == name)
+
+    wait_for(lambda: "serial" in answer().get("detail", {}), "the node to show its certificate")
+    is_accepted = answer()["up"]
+    site.kill(name)
+    own.write_bytes(kept)
+    site.start(name)
+    return is_accepted
+
+
+def test_no_certificate_that_a_node_had_before_a_restore_counts_after_it(lab):
+    def certificates():
+        return {name: (site.folder / f"credentials/{name}.pem").read_bytes() for name in names}
+
+    site, names = running(lab), ("store-1", "estimator-2", "gateway-2", "concentrator-1")
+    back_up(site)
+    at_the_backup = certificates()
+    site.run("credential renew", *names)
+    since = certificates()
+    site.run("credential revoke", *names)
+    lose_and_restore(site)
+    assert node_is_accepted(site, "store-1", certificates()["store-1"])
+    for name, certificate in *at_the_backup.items(), *since.items():
+        promise(not node_is_accepted(site, name, certificate), f"{name} is accepted again")
+
+
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_no_subscriber_of_a_restored_site_takes_a_gateway_that_the_lost_one_revoked(lab, is_renewed):
+    site = running(lab)
+    back_up(site)
+    if is_renewed:
+        site.run("credential renew", "gateway-2")
+    stolen = (own := site.folder / "credentials/gateway-2.pem").read_bytes()
+    site.run("credential revoke", "gateway-2")
+    lose_and_restore(site)
+    site.kill(*site.role("gateway"))
+    own.write_bytes(stolen)
+    site.launch("gateway-2")
+    wait_for(lambda: any("serial" in node.get("detail", {}) for node in site.status()["nodes"]
+                         if node["name"] == "gateway-2"), "the gateway")
+    gateway, bundle = site.nodes["gateway-2"], Site.load(site.folder)
+    with bundle.tls().wrap_socket(socket.create_connection((gateway["host"], gateway["link_port"]))) as link:
+        serial = holder_of(link).serial
+    assert not any(Roster(bundle, None).admits(one, serial) for one in bundle.gateways)
+
+
+def test_nodes_that_a_restore_could_not_certify_anew_must_be_so_once_the_key_is_found(lab):
+    site = running(lab)
+    key = (site.folder / "credentials/authority.key").rename(lab.folder / "authority.key")
+    wait_for(lambda: site.run("backup", site.logs / "backup", check=False).returncode == 3, "a backup")
+    site.kill(*site.nodes)
+    shutil.rmtree(site.folder)
+    done = meridian("restore", site.logs / "backup", site.folder, check=False)
+    assert "keep their certificates" in done.stdout
+    key.rename(site.folder / "credentials/authority.key")
+    site.start(*site.nodes)
+    wait_for(lambda: "from before the restore" in site.run("readmit", check=False).stderr, "a refusal")
+    site.run("credential renew", "nodes")
+    wait_for(lambda: site.run("credential retire", "nodes", check=False).returncode == 0, "the retirement")
+    readmit(site.folder)
+    site.wait_ready()
 
 
 def test_a_restored_site_saves_frames_and_grants_nothing_until_it_is_readmitted(lab):

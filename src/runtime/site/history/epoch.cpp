@@ -33,12 +33,17 @@ ChangePtr begin_epoch(const Site& site, Instant backed_up, const SerialsAtBackup
   actions.emplace_back(SuspendCertificates{});
   for (const std::string& serial : serials.suspended)
     add_to_lists<SuspendCertificates>(print_of_serial(serial), actions);
+  for (const Identity& holder : serials.revoked) actions.emplace_back(RevokeCertificate{holder});
   const std::uint64_t next = site.history->next_sequence();
   const auto epoch =
       std::max<std::uint64_t>((next >> 32U) + 1, std::max(now, backed_up).time_since_epoch() / 1s);
   const Identity user = administrator.facts().identity;
   return make_change({epoch << 32U | static_cast<std::uint32_t>(next), now, user, user.name, user.role, ""},
                      actions, &administrator);
+}
+
+bool has_only_new_nodes(const History& history) {
+  return history.epoch && history.epoch->has_any<RevokeCertificate>();
 }
 
 std::vector<ChangePtr> remove_foreign(const Change& epoch, std::vector<ChangePtr>& in_order) {
@@ -70,8 +75,8 @@ std::vector<std::string> still_revoked_by(const Change& lost, const Change& epoc
 
 std::shared_ptr<const std::set<std::uint64_t>> certificates_on_record(const History& history) {
   std::set<std::uint64_t> prints = listed_in<KeepCertificates>(*history.epoch);
-  if (prints.empty()) return nullptr;
   prints.merge(listed_in<SuspendCertificates>(*history.epoch));
+  if (prints.empty()) return nullptr;
   for (const NoteCertificate& one : history.certificates) prints.insert(print_of_serial(one.holder.serial));
   for (const std::uint64_t print : history.suspended_certificates) prints.erase(print);
   return std::make_shared<const std::set<std::uint64_t>>(std::move(prints));

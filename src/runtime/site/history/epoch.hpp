@@ -5,7 +5,8 @@
 // certificates that the backup had. Any other from before the epoch is foreign, and counts for nothing.
 //
 // The lost site may also have removed anyone. So the epoch suspends all users but the one who restores it,
-// and no estimate is made, until an administrator has repeated those removals and readmits the rest.
+// and no estimate is made, until an administrator has repeated those removals and readmits the rest. It
+// revokes every node's certificate, as each machine needs a bundle from the restored folder anyway.
 //
 // An epoch's number is the upper half of its changes' sequence numbers, so they sort after all that the lost
 // site can have made. It is the restore's time in seconds, so a second restore of one backup outranks the
@@ -21,11 +22,16 @@ inline std::uint32_t epoch_of(const Change& change) { return change.by.sequence 
 
 struct SerialsAtBackup {
   std::vector<std::string> in_force, suspended;
+  std::vector<Identity> revoked;
 };
 
 // The first change of a site that has just been read from its backup.
 ChangePtr begin_epoch(const Site& site, Instant backed_up, const SerialsAtBackup& serials, Instant now,
                       const trust::Holder& administrator);
+
+// Whether the site's last restore left no node its certificate. That of release 0.5 did, and so does one that
+// lacks the authority's key.
+bool has_only_new_nodes(const History& history);
 
 // Takes the foreign changes out of `in_order`. An epoch of release 0.5 suspended nobody, and honoured those
 // that only revoke credentials. They must go on holding there, so it returns them.

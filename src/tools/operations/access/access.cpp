@@ -244,8 +244,19 @@ void revoke(changes::ChangeClient& change_client, const std::vector<std::string>
 
 std::set<std::string> readmit(changes::ChangeClient& change_client, const std::string& note) {
   const site::SitePtr site = change_client.site();
+  // The key may have turned up after a restore that lacked it.
+  const bool can_issue = std::filesystem::exists(site->folder / site::authority_key_name);
   std::set<std::string> users;
   for (const Facts& facts : live_certificates(*site)) {
+    if (can_issue && site->history->is_suspended && is_node(facts.identity.role) &&
+        trust::epoch_of_node(facts.identity.serial) < site->revoked_serials.epoch) {
+      throw Error(
+          "{} has a certificate from before the restore, which may have been revoked since the backup. Run "
+          "`meridian credential renew SITE nodes`, copy the bundles over, and run `meridian credential "
+          "retire "
+          "SITE nodes`",
+          facts.identity.name);
+    }
     if (site->revoked_serials.contains(facts.identity.serial)) users.insert(facts.identity.name);
   }
   for (const auto& [name, token] : site->history->tokens) {

@@ -46,7 +46,10 @@ site::ChangePtr agents_change(const site::Site& site, const std::vector<StationI
   for (const site::ChangePtr& change : site.history->changes) {
     for (const site::Action& action : change->actions) {
       const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
-      if (revocation != nullptr && revocation->holder.role == Role::concentrator) actions.push_back(action);
+      if (revocation == nullptr) continue;
+      // An agent lets go of frames on the stores' signatures.
+      if (revocation->holder.role == Role::concentrator || revocation->holder.role == Role::store)
+        actions.push_back(action);
     }
   }
   site::Authorship by{.sequence = site.history->next_sequence()};
