@@ -80,7 +80,7 @@ std::int64_t hollow_segment(const BackupFolder& folder, store::SegmentId id, con
   // Another name for the file may be in a copy of the backup, which isn't being pruned.
   if (struct stat status{}; fstat(descriptor, &status) != 0 || status.st_nlink != 1) return 0;
   const auto bytes_taken = [&] {
-    struct stat status {};
+    struct stat status{};
     return fstat(descriptor, &status) == 0 ? status.st_blocks * S_BLKSIZE : 0;
   };
   // Neighbours make one hole, as only whole blocks of the disk are freed.

@@ -28,9 +28,8 @@ class MatpowerReader {
       if (row[1] != 1) builder_.fail("a later version of Meridian wrote this case");
     });
     for_each_row("bus_details", 6, [&](const Row& row) { bus_details_.emplace(row[1], row); });
-    for_each_row("branch", 11, [&](const Row& row) {
-      reactances_[std::minmax({row[1], row[2]})].push_back(row[4]);
-    });
+    for_each_row("branch", 11,
+                 [&](const Row& row) { reactances_[std::minmax({row[1], row[2]})].push_back(row[4]); });
     for_each_row("branch_details", 8, [&](const Row& row) { place_details(row); });
     for_each_row("bus", 10, [&](const Row& row) { read_bus(row); });
     for_each_row("gen", 9, [&](const Row& row) { read_generator(row); });
@@ -171,7 +170,8 @@ class MatpowerReader {
       if (row[column] > row[column + 1]) builder_.fail("a range should have its least value first");
       return Range{row[column] * unit, row[column + 1] * unit};
     };
-    const auto read_branches = [&](std::string_view field, std::optional<Range> Branch::*range, double unit) {
+    const auto read_branches = [&](std::string_view field, std::optional<Range> Branch::* range,
+                                   double unit) {
       for_each_row(field, 5, [&](const Row& row) {
         if (range == &Branch::tap_range) std::ignore = positive(row[4], "a ratio");
         if (bus_in(row, 1) < 0 || bus_in(row, 2) < 0) return;
