@@ -33,6 +33,8 @@ class MatpowerReader {
     for_each_row("branch_details", 8, [&](const Row& row) { place_details(row); });
     for_each_row("bus", 10, [&](const Row& row) { read_bus(row); });
     for_each_row("gen", 9, [&](const Row& row) { read_generator(row); });
+    // A case that Meridian wrote lists such buses itself, and must read back as the same model.
+    if (!fields_.contains("details_version")) builder_.account_for_unlisted_generators();
     for_each_row("branch", 11, [&](const Row& row) { has_ratios_of_zero_ |= row[9] == 0; });
     for_each_row("branch", 11, [&](const Row& row) { read_branch(row); });
     for_each_row("dcline", 7, [&](const Row& row) { read_dc_line(row); });
