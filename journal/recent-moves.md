@@ -85,3 +85,24 @@ Small grids with few signed stations pay most, as the table for case118 shows. T
 The rule trusts signed stations, as the bounds do. With the errors put at signed stations, 21 of 1,200 sensor errors and 4 of 144 drifting clocks left a wrong value or a broken bound on generated grids of 100 buses.
 
 We kept the rules for short circuits' draws, quarrels and fringes. In the prototype, 3,483 short circuits left 55 wrong values in place of 3 without the quarrels. Without the fringes, slow bends and cold starts went wrong. Without the draws, a faulted line goes unnamed.
+
+## The last short circuits: a sag is no move
+
+The sweep's nine faults a line gave one miss in 60,800 on fresh seeds. A harsher one, with five resistances and two thirds of the events among absent stations, gave six in 75,000. Five had one cause, and were up to 15 sigmas off. The metered end of the line had little behind it, so the far end fed the fault and both ends sagged alike. The current hardly changed, so the far bus hardly moved against its reference. In the sixth, a series capacitor of case300 put a `contested` bus at 3 pu, which is twice the voltage that we take any bus to have.
+
+| Option | Result |
+|---|---|
+| More sigmas for each move | No factor will do. The move can be nothing, and the ratio was the same at 0.05 and at 0.3 pu. |
+| Count the reference's whole move, with its angle | Not built. A swing of 2° would give every unread bus 0.006 pu. |
+| Count its sag beyond 0.02 pu | Not built. A fault through 0.3 pu is as many sigmas off, and sags far less. |
+| **Add a third of its sag, at `unchecked` buses that nobody reads** | The three worst places fell from 6.7, 7.0 and 15.1 sigmas to 4.3, 3.3 and 2.2, over all resistances and positions. |
+
+A reference's usual size now follows with its time constant of a minute from the second second on. As a plain mean of the first minute, it took up most of a sag within seconds of a start.
+
+## A bus with no past
+
+A test excused one seed in 40, in which an unsigned station returned frozen. Its sigma didn't fall just short, as we had thought: it was 0.0025 pu for an error of 0.27. Eight of 300 seeds failed. In each, the estimator had started during the station's gap, and so had no usual voltage, or only a vague one from across a tap changer.
+
+Such a bus now takes its sigma from its loose bound for three looks, by when a frozen reading has been seen to repeat. One of the 300 seeds still fails, where the estimator starts after the return. That is a fault older than its history.
+
+Two cases are spared. At an estimator's first timestamp every bus is new. And a station on a slow link is only ever in corrections, which aren't remembered, so its buses would stay wide for ever.

@@ -22,3 +22,30 @@ For the same reason a staged model has its ranges in a frame that zstd skips.
 - The Python client looked a plan up by the new hash, and dropped every link on a model with ranges. Its tests had last run before generated grids had any.
 
 **Ranges from RAW.** A winding with `COD` 0 keeps the default range, even if others in the file regulate. Dispatchers move such taps by hand, and a tap that is wrongly taken as fixed breaks bounds, while one that is wrongly free only widens them.
+
+## The true tap
+
+Where the impedance changes with the step, the published setting was 0.02 and 2.5° from the real one at twelve steps. Flows need it so, and released programs compute them from it.
+
+| Option | Outcome |
+|---|---|
+| The estimator adds the step and setting to each record | Not built. That is about 11 bytes a tap on top of 3, and work on the estimate's path. Stored estimates would lack it. |
+| **The plan carries each step's impedance, and the reader works it out** | Chosen. It costs nothing until someone asks, and the topology's view shares the code. |
+
+Moving one tap changer at a time stuck at a wrong pair of steps on a transformer with two, so all combinations are tried.
+
+## One wrong flow in the storm
+
+Offline, 4 million flows on 198 grids showed four transformers with a wrong one.
+
+| Case | Cause | Outcome |
+|---|---|---|
+| 0.83 pu off | Its meters were excluded, and zero injections then gave it from the same accused station's other currents. | No setting is given. |
+| 0.28 pu off | Its station came only through a concentrator that was caught lying. That counted as no accusation. | No setting is given. That withholds under 1% more. |
+| 0.08 and 0.20 pu off | One unsigned station that nobody had accused read both ends, and its lie balanced. | A limit. An honest station gives the same frames if load shifts between its own buses. The flow is `unchecked`. |
+
+The benchmark counted such flows under attack without saying which, so the one that it saw can't be assigned. It now logs each.
+
+## A moved tap that goes unnamed
+
+The sweep said that 15 of 88 moves of 1.25% left a trace and weren't named. It summed the trace over the whole grid, so the other tap changers added 15 to a threshold of 25. And it left out the noise, so a move at the threshold was a toss of a coin. It now scores the very readings with a test that knows the move's direction. None of those 15 reaches five sigmas. On twelve more grids, 2 of 1,060 moves reach it and go unnamed, both with a score under 26. A smaller trace is what the sensor's stated error gives with no move at all.

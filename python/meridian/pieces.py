@@ -204,7 +204,14 @@ def with_island_section(estimate: Estimate, read: Reader, revision: int) -> Esti
     code = read.blob()
     sections = [_read_section(read, revision) for _ in range(read.count())]
     moved_ends = [MovedEnd(*read.take("<i?i")) for _ in range(read.count())]
-    return replace(estimate, islands=islands, switching_code=code, sections=sections, moved_ends=moved_ends)
+    # A bus comes once more among the sections while a short branch that has moved to it needs that.
+    vm, va = estimate.vm, estimate.va
+    for finer in (one for one in sections if one.number == one.bus):
+        is_it = estimate.bus == finer.bus
+        vm, va = np.where(is_it, finer.vm, vm), np.where(is_it, finer.va, va)
+    return replace(
+        estimate, vm=vm, va=va, islands=islands, switching_code=code, moved_ends=moved_ends,
+        sections=[one for one in sections if one.number != one.bus])
 
 
 def held_against(one: Frequency, other: Frequency) -> Frequency:

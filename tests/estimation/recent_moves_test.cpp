@@ -66,6 +66,31 @@ TEST_F(RecentMove, CannotVouchForABusThatIsFirstSeenLaterUntilItHasBeenWatched) 
   EXPECT_LT(watch(estimator, 1, 0).sigma_pu, 0.003);
 }
 
+// Two stations show the last bus, so no one of them could move it. Short circuits on their lines can, as when
+// both are on one tower, and the stations then agree on a voltage that the bus doesn't have.
+TEST(RecentMoveOfACheckedBus, IsCoveredInFullAtOnceUnlessItsVoltageIsRead) {
+  testing::Sketch sketch({1, std::polar(1.0, -0.03), std::polar(1.0, -0.03), std::polar(1.0, -0.05)});
+  const std::array feeds{sketch.line(0, 1), sketch.line(0, 2)};
+  sketch.station(grid::Signing::ed25519);
+  sketch.voltage(0);
+  for (const grid::BranchIndex feed : feeds) sketch.current(0, feed);
+  for (const grid::BusIndex bus : {1, 2}) {
+    sketch.station();
+    sketch.voltage(bus);
+    sketch.current(bus, sketch.line(bus, 3));
+  }
+  const grid::ModelPtr model = testing::without_limits(sketch.draft);
+  StateEstimator estimator(model, testing::steady);
+  for (Duration time{}; time < 2s; time += 100ms) estimator.estimate(sketch.read(*model, 1h + time));
+
+  const Complex true_pu = sketch.voltages_pu[3];
+  sketch.voltages_pu[3] *= std::polar(1.0, -0.05);
+  const BusState bus = estimator.estimate(sketch.read(*model, 1h + 2s)).buses[3];
+  EXPECT_EQ(bus.status, BusStatus::checked);
+  EXPECT_GT(std::abs(bus.voltage_pu - true_pu), 0.045);
+  EXPECT_LT(std::abs(bus.voltage_pu - true_pu), 3 * bus.sigma_pu);
+}
+
 // Only the signed station reads the line, and nothing stands behind it. So the far end feeds a short circuit
 // alone, the station reads just what it does in a sag of the whole grid, and the far bus doesn't seem to
 // move.

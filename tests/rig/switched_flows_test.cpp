@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 
 #include "client/derived.hpp"
+#include "client/piece_reader.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/trial.hpp"
+#include "gateway/catalogue.hpp"
 #include "gateway/delivery.hpp"
 #include "grid/power_flow.hpp"
 #include "grid/synthetic/substations.hpp"
@@ -112,6 +114,37 @@ TEST_F(SwitchedFlows, ReadersThatTrustUnmeteredFlowsGetNoWrongOneBesideUnreporte
       EXPECT_NE(finding.reason, estimation::Reason::no_frame) << "this release's readers drop those";
   }
   EXPECT_GT(trusted, 12 * 100);
+}
+
+TEST_F(SwitchedFlows, RoundingSpoilsNoneOfAShortBranchThatHasMovedToAnotherBus) {
+  const grid::Network& network = model->network;
+  const auto impedance_of = [](const grid::Branch& branch) { return std::abs(branch.impedance_pu); };
+  const auto shortest = std::ranges::min_element(network.branches, {}, impedance_of);
+  const auto index = static_cast<grid::BranchIndex>(shortest - network.branches.begin());
+  const estimation::State state = estimation::StateEstimator(model, {}).estimate(
+      take_snapshot(world_with(R"({what = "swing"})"), slot).readings);
+  client::PieceReader reader(false);
+  const wire::Want all{{.all_buses = true, .findings = false}};
+  reader.add(decode<wire::Plan>(*gateway::Catalogue(model).plan_for(all)->message));
+  Team alone(1);
+
+  for (grid::BusIndex bus = 0; bus < std::ssize(network.buses); ++bus) {
+    grid::Arrangement arrangement;
+    arrangement.structure.moves = {{grid::Structure::Item::to_end, index, shortest->to, bus}};
+    const Bytes record = wire::EstimateEncoder(model).encode(
+        {.switched = wire::describe_switched(*model, {}, arrangement, state)}, state, alone,
+        [] { return wire::Frequencies{}; });
+    const wire::EstimateRecord stored = wire::decode_estimate(record, *model);
+    EXPECT_TRUE(stored.switched.sections.empty());
+    Bytes piece;  // Without the findings.
+    const wire::CompactRecord compact(record);
+    Writer{piece}.raw(compact.head);
+    Writer{piece}.raw(compact.rest.subspan(compact.sections.front().size));
+    for (const wire::BusColumns& buses : {stored.buses, reader.read({.record = piece}).buses}) {
+      const double error_pu = std::abs(buses.at(bus).voltage_pu - state.buses[bus].voltage_pu);
+      ASSERT_LT(network.base_mva * error_pu / impedance_of(*shortest), 0.5) << "bus " << bus;
+    }
+  }
 }
 
 TEST_F(SwitchedFlows, FindingsAloneTellOfABranchThatTheOperatorOpened) {

@@ -181,6 +181,7 @@ Estimate PieceReader::read(wire::Piece piece) {
                               estimate.buses.take(far_rows), cell.far_end_positions});
   }
   estimate.buses.resize(own_count);
+  estimate.switched.refine(estimate.buses, [&](std::size_t row) { return (*cell.numbers)[row]; });
   return estimate;
 }
 

@@ -174,6 +174,9 @@ IslandSection decode_island_section(ByteView body, const EstimateRecord& head) {
   for (LoneCopiesRecord& copies : section.lone_copies) copies.cell = head.cell;
   for (BusSection& one : section.switched.sections)
     one.sigma_holds_rests = head.revision >= estimation::Revision::v0_6;
+  const auto is_a_bus = [](const BusSection& one) { return one.number == one.bus; };
+  std::ranges::copy_if(section.switched.sections, std::back_inserter(section.switched.finer_buses), is_a_bus);
+  std::erase_if(section.switched.sections, is_a_bus);
   return section;
 }
 
@@ -214,6 +217,9 @@ EstimateRecord decode_estimate(ByteView bytes, const grid::Model& model) {
   record.buses.resize(model.cells.buses_of(record.cell).size());
   for (std::size_t chunk = 0; chunk < layout->size(); ++chunk)
     decode_chunk((*layout)[chunk], record.revision, bodies[chunk + 1], record.buses);
+  record.switched.refine(record.buses, [&, buses = model.cells.buses_of(record.cell)](std::size_t row) {
+    return model.network.buses[buses[row]].number;
+  });
   if (!compact.has_taps()) return record;
   record.taps = {taps.transformers, std::vector<TapSetting>(taps.transformers->size())};
   for (std::size_t number = 0; number < taps.sections.size(); ++number)

@@ -1,8 +1,11 @@
 #include "wire/switched.hpp"
 
+#include <map>
+#include <ranges>
 #include <set>
 
 #include "grid/cell_model.hpp"
+#include "wire/layout.hpp"
 
 namespace meridian::wire {
 namespace {
@@ -23,10 +26,37 @@ int rest_in(const BusSection& section, int byte) {
   return section.sigma_holds_rests ? static_cast<std::int8_t>(bits >> 8 * byte) : 0;
 }
 
+bool is_own(const grid::Model& model, grid::BusIndex bus) {
+  return !model.part || whole_of(model).cells.cell_of_bus(model.part->buses[bus]) == model.part->cell;
+}
+
 // Buses that the operator has joined both have the value, so an end that moves between them is as it was.
 bool moves_an_end(const Structure& structure, const Structure::Move& move) {
   return move.item <= Structure::Item::to_end &&
          std::ranges::count(structure.merged, Structure::Pair{move.to, move.from}) == 0;
+}
+
+// The cell's buses that now have a branch whose flow needs a finer step than any of their own.
+std::vector<grid::BusIndex> too_coarse_buses(const grid::Model& model, const Structure& structure) {
+  const grid::Network& network = model.network;
+  std::map<grid::BusIndex, double> needed_steps_pu;
+  for (const Structure::Move& move : structure.moves) {
+    if (!moves_an_end(structure, move) || move.to >= std::ssize(network.buses) || !is_own(model, move.to))
+      continue;
+    const double step_pu = step_for_pu(network, network.branches[move.index]);
+    double& needed_pu = needed_steps_pu.try_emplace(move.to, step_pu).first->second;
+    needed_pu = std::min(needed_pu, step_pu);
+  }
+  for (std::size_t index = 0; index < network.branches.size() && !needed_steps_pu.empty(); ++index) {
+    const grid::Branch& branch = network.branches[index];
+    for (const grid::BusIndex bus : {branch.from, branch.to}) {
+      const auto needed = needed_steps_pu.find(bus);
+      if (needed != needed_steps_pu.end() && step_for_pu(network, branch) <= needed->second)
+        needed_steps_pu.erase(needed);
+    }
+  }
+  const auto buses = std::views::keys(needed_steps_pu);
+  return {buses.begin(), buses.end()};
 }
 
 }  // namespace
@@ -70,6 +100,18 @@ void Switched::add(const Switched& of_other_cell) {
   std::ranges::copy(of_other_cell.sections, std::back_inserter(sections));
 }
 
+void Switched::refine(BusColumns& buses, const std::function<std::int32_t(std::size_t)>& number_at) const {
+  for (std::size_t row = 0; !finer_buses.empty() && row < buses.size(); ++row) {
+    const auto finer = std::ranges::find(finer_buses, number_at(row), &BusSection::number);
+    if (finer == finer_buses.end()) continue;
+    buses.magnitude_pu[row] = finer->magnitude_pu;
+    buses.angle_deg[row] = finer->angle_deg;
+    buses.magnitude_rest_pu[row] = static_cast<float>(finer->whole_magnitude_pu() - finer->magnitude_pu);
+    buses.angle_rest_deg[row] = static_cast<float>(finer->whole_angle_deg() - finer->angle_deg);
+    buses.needs_rests[row] = 1;
+  }
+}
+
 std::optional<std::int32_t> Switched::moved_to(grid::BranchIndex branch, grid::End end) const {
   const auto found = std::ranges::find_if(
       moved_ends, [&](const MovedEnd& one) { return one.branch == branch && one.end == end; });
@@ -82,10 +124,11 @@ Switched describe_switched(const grid::Model& model, const grid::SwitchingState&
   const std::vector<grid::Bus>& buses = model.network.buses;
   Switched switched{switching.code()};
   for (const auto& [number, bus, own] : state.sections) {
-    if (model.part && cells.cell_of_bus(model.part->buses[bus]) != model.part->cell) continue;
-    switched.sections.push_back(BusSection::of(number, buses[bus].number, own));
+    if (is_own(model, bus)) switched.sections.push_back(BusSection::of(number, buses[bus].number, own));
   }
   const Structure& structure = arrangement.structure;
+  for (const grid::BusIndex bus : too_coarse_buses(model, structure))
+    switched.sections.push_back(BusSection::of(buses[bus].number, buses[bus].number, state.buses[bus]));
   for (const Structure::Move& move : structure.moves) {
     if (!moves_an_end(structure, move)) continue;
     const grid::BranchIndex branch = model.part ? model.part->branches[move.index] : move.index;

@@ -3,6 +3,8 @@
 // An estimate's rows are always the model's buses. This is what it adds about the switching state that it was
 // solved with. It carries that state whole, so reading it never takes another record.
 
+#include <functional>
+
 #include "estimation/state.hpp"
 #include "grid/arrangement.hpp"
 #include "wire/bus_columns.hpp"
@@ -40,7 +42,12 @@ struct Switched {
   std::vector<MovedEnd> moved_ends;
   std::uint64_t unused = 0;  // Releases 0.4 and 0.5 ordered their switching states by it.
   MERIDIAN_FIELDS(code, sections, moved_ends, unused)
+  // A bus is rounded to suit the branches that the model gives it. If a shorter one has moved to it, it is
+  // also sent among the sections, under its own number. Decoding puts such entries here.
+  std::vector<BusSection> finer_buses;
 
+  // Gives those buses their finer voltages. `number_at` gives a row's bus number.
+  void refine(BusColumns& buses, const std::function<std::int32_t(std::size_t)>& number_at) const;
   [[nodiscard]] grid::SwitchingState state() const { return grid::SwitchingState::from_code(code); }
   // What that makes of a model or a cell's. Null if it has no positions.
   [[nodiscard]] grid::ArrangementPtr arrangement_of(const grid::Model& model, bool is_exact = false) const;

@@ -1,14 +1,18 @@
 """A flow, an angle or a frequency has only the status that it has earned."""
 
 import math
-from dataclasses import replace
+import struct
+from dataclasses import fields, replace
 from itertools import combinations, islice
 
+import numpy as np
 import pytest
 from asking import flow_of, frequency_of, promise_estimates_lack, report, running, scada_api
 from circuit import LINE, TRUSTED, Circuit, chain, edit_branches, polar, tripped
 from lab import bus_of, edit_rows, estimates, following, promise
 from meridian import Estimate, Site, Subscription
+from meridian.pieces import with_island_section
+from meridian.wire import Reader
 from substations import Substations
 
 SURE = "anchored", "checked"
@@ -188,3 +192,13 @@ def test_json_and_python_give_the_flow_on_a_very_short_branch_at_a_split_section
         in_python = errors_mva([polar(end.vm, end.va) for end in (one.sections[0], one.at(4))]
                                for one in records)
     assert max(in_json) <= 1 and max(in_python) <= 1
+
+
+def test_python_takes_a_section_with_its_buss_number_for_that_buss_finer_voltage():
+    sections = [struct.pack("<iiB4f", number, 7, 1, 1.25, -3.5, 2.0**-10, 1) for number in (7, 107)]
+    body = struct.pack("<4I", 0, 0, 0, len(sections)) + b"".join(sections) + struct.pack("<IQ", 0, 0)
+    blank = dict.fromkeys(one.name for one in fields(Estimate))
+    coarse = Estimate(**blank | {"bus": np.array([6, 7]), "vm": np.ones(2), "va": np.zeros(2)})
+    record = with_island_section(coarse, Reader(body, offset=0), revision=6)
+    assert (record.vm.tolist(), record.va.tolist()) == ([1, 1.25], [0, -3.5])
+    assert [one.number for one in record.sections] == [107]
