@@ -106,3 +106,17 @@ A test excused one seed in 40, in which an unsigned station returned frozen. Its
 Such a bus now takes its sigma from its loose bound for three looks, by when a frozen reading has been seen to repeat. One of the 300 seeds still fails, where the estimator starts after the return. That is a fault older than its history.
 
 Two cases are spared. At an estimator's first timestamp every bus is new. And a station on a slow link is only ever in corrections, which aren't remembered, so its buses would stay wide for ever.
+
+## What those two cost
+
+No share of a status moved by more than 0.01 points. These are the percentages of sigmas over 0.005 pu before and after both, from `checks_bench SCENARIO --seed 701 --seeds 2 --from 6 --warm 5 --seconds 1 --every 5`:
+
+| Grid | Calm | Storm | Generator's trip |
+|---|---|---|---|
+| 11,000 generated buses | 0.05, 0.07 | 9.19, 9.20 | 0.05, 0.07 |
+| ACTIVSg10k | 0.05, 0.06 | 9.43, 9.44 | 0.06, 0.07 |
+| case2383wp | 5.45, 5.49 | 18.67, 18.70 | 7.18, 7.34 |
+
+During short circuits on case57, that share rose from 64 to 71%.
+
+They added 42 instructions a bus to the storm's check at 1,500 buses. Six checks each counted all accused stations only to compare the count with a small number, and now stop there. The rest of this rule's cost is 300 instructions in three plain passes over the buses. Unstated taps cost two more analyses of observability, of 150 each. One could start from the other's answer. But the two would then run in turn, and neither would keep its last answer for the calm timestamps that repeat it.
