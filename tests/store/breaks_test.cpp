@@ -191,6 +191,30 @@ TEST(Breaks, DoubtOnlyTheTimeAroundAPowerCutAndOutlastEveryDisk) {
   EXPECT_TRUE(site.rig.wait_for("three_copies"));
 }
 
+// The clocks are set right once the stores have told each other of their starts.
+TEST(Breaks, EndWhenTheStoresStartedWhateverTheirClocksSaidThen) {
+  for (const Duration error : {-600s, 600s}) {
+    StoppingSite site(1);
+    site.save_for(20s);
+    const Slot cut = site.rig.slot_now();
+    std::ranges::for_each(site.machines, &SimulatedHost::cut_power);
+    for (SimulatedHost* store : site.rig.stores) {
+      store->step_clock(error);
+      store->start();
+    }
+    site.rig.world.run_for(1s);
+    for (SimulatedHost* store : site.rig.stores) store->step_clock(-error);
+    site.rig.world.run_for(150ms);
+    for (SimulatedHost* estimator : site.rig.estimators) estimator->start();
+    site.start_all();
+    site.save_for(20s);
+    ASSERT_TRUE(site.lost_slots().empty());
+    EXPECT_FALSE(site.read(cut - 60, cut).complete());
+    const archive::Completeness after = site.read(site.rig.slot_now() - 300, site.rig.slot_now());
+    EXPECT_TRUE(after.complete() && after.assumptions.empty());
+  }
+}
+
 // Otherwise a snapshot from just before the crash would pass for the latest disk.
 TEST(Breaks, AreNotMadeOrderlyByAStopThatComesBeforeTheStoresHaveMet) {
   StoppingSite site(1);

@@ -34,7 +34,7 @@ Coverage::Coverage(node::Host& host, const site::SitePtr& site, std::function<Wi
       site_(site),
       recorded_losses_(std::move(recorded_losses)),
       worker_(host.make_worker("coverage", 1, node::Priority::normal)),
-      statements_(site, host.self()),
+      statements_(site, host.self(), host.steady_time()),
       started_at_(host.steady_time()),
       beat_at_(started_at_),
       in_use_from_(started_at_),
@@ -101,8 +101,8 @@ void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> stan
   const Duration steady = host_.steady_time();
   if (!is_loaded_ && steady >= next_saving_ && !std::exchange(is_busy_, true)) load();
   Statement& own = statements_.own();
-  own.breaks.began = site_->slot_at(now - (steady - started_at_) + frames_ahead_max);
-  own.began_before = archive::window_of(own.breaks.began) + 1;
+  const Duration clock_step = now - steady - std::exchange(steady_zero_, now - steady);
+  own.began_before = archive::window_of(first_slot_after(started_at_)) + 1;
   if (!is_open_) in_use_from_ = steady;
 
   bool has_caught_up = true;
@@ -115,7 +115,7 @@ void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> stan
     if (std::exchange(own.shards[shard].is_sure, false) || !is_member) own.shards[shard].was_sure = false;
     has_caught_up &= !is_member;
   }
-  redate_breaks();
+  redate_breaks(clock_step);
   const auto is_judged = [this](std::size_t shard) { return statements_.doubts_of(shard).has_value(); };
   const std::vector<std::size_t> unsure = unsure_shards();
   has_saved_as_sure_ &= unsure.empty();
@@ -174,9 +174,7 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
   }
   if (const std::optional<Break> found = statements_.present_break(shard)) {
     record(shard, *found);
-    const Slot run_so_far = site_->settings.rate.slots_in(host_.steady_time() - started_at_);
-    const Slot began = statement.breaks.began;
-    undated_breaks_[shard] = {*found, began, std::clamp<Slot>(found->until - began, 0, run_so_far)};
+    undated_breaks_[shard] = *found;
   }
   own.is_sure = own.was_sure = true;
   if (unsure_shards().empty()) {
@@ -187,20 +185,23 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
   next_saving_ = {};
 }
 
+// Live frames from this slot on came after that moment.
+Slot Coverage::first_slot_after(Duration steady) const {
+  return site_->slot_at(std::max(Instant{}, steady_zero_ + steady + frames_ahead_max));
+}
+
 void Coverage::record(std::size_t shard, const Break& found) {
   Breaks& breaks = statements_.own().breaks;
-  breaks.unbroken_from = std::max(breaks.unbroken_from, found.until);
-  add_spans(found.unvouched().spans(), breaks.unvouched[shard]);
+  const Slot end = first_slot_after(found.ended_at);
+  breaks.unbroken_from = std::max(breaks.unbroken_from, end);
+  add_spans(found.unvouched(end).spans(), breaks.unvouched[shard]);
 }
 
 // Machines often boot with their clocks behind. A step forward then shows that the break ended later.
-void Coverage::redate_breaks() {
-  const Slot began = statements_.own().breaks.began;
-  for (auto& [shard, undated] : undated_breaks_) {
-    if (began - undated.run_began < site_->settings.rate.slots_in(clock_step_least)) continue;
-    undated.run_began = began;
-    undated.found.until = began + undated.ended_after;
-    record(shard, undated.found);
+void Coverage::redate_breaks(Duration step) {
+  for (const auto& [shard, found] : undated_breaks_) {
+    if (step < clock_step_least) break;
+    record(shard, found);
     next_saving_ = {};
   }
   if (host_.time_is_proven()) undated_breaks_.clear();
@@ -344,7 +345,8 @@ void Coverage::on_link_down(node::Peer peer) {
 
 void Coverage::tell(node::Peer peer) {
   if (!is_open_ || told_gateways_.contains(peer)) return;
-  const Statement& own = statements_.own();
+  Statement& own = statements_.own();
+  own.breaks.run_so_far = host_.steady_time() - started_at_;
   archive::Trail trail = own.trails.of(host_.self());
   trail.store = host_.self();
   peer.role == Role::store ? host_.send(peer, own) : host_.send(peer, archive::Trails{{trail}});
@@ -362,7 +364,7 @@ void Coverage::on_statement(NodeId store, Statement statement) {
       statement.breaks.unvouched.size() != site_->shards.size() || store == host_.self())
     return;
   hear(statement);
-  statements_.set(store, std::move(statement));
+  statements_.set(store, std::move(statement), host_.steady_time());
 }
 
 void Coverage::on_trails(node::Peer from, const archive::Trails& trails) {
@@ -467,7 +469,7 @@ void Coverage::add_doubts_of_breaks(archive::SlotRange range,
     if (const std::optional<Break> found = statements_.present_break(shard)) {
       // One that it has yet to hear may show that there was none.
       shards[shard].is_judged = statements_.has_heard_all_of(shard);
-      if (shards[shard].is_judged) slots.add(found->unvouched());
+      if (shards[shard].is_judged) slots.add(found->unvouched(first_slot_after(found->ended_at)));
     }
     WindowSet doubted(shards[shard].doubted);
     for (const auto [from, until] : asked.shared_with(slots).spans())
@@ -480,7 +482,7 @@ Slot Coverage::unbroken_from() const {
   Slot from = statements_.own().breaks.unbroken_from;
   for (const std::size_t shard : unsure_shards()) {
     if (const std::optional<Break> found = statements_.present_break(shard))
-      from = std::max(from, found->until);
+      from = std::max(from, first_slot_after(found->ended_at));
   }
   return from;
 }

@@ -67,13 +67,6 @@ class Coverage {
   void forget_receipts(const WindowSet& windows);
 
  private:
-  // One that this run has recorded, by a time that the stations have yet to bear out.
-  struct UndatedBreak {
-    Break found;
-    Slot run_began = 0;    // By that time.
-    Slot ended_after = 0;  // So many slots of this run.
-  };
-
   void load();
   void save();
   [[nodiscard]] CoverageFile file_with(const archive::Trails& step, bool is_stopping) const;
@@ -87,8 +80,9 @@ class Coverage {
   void hear(const Statement& statement);
   void judge_restore();
   void try_to_be_sure(std::size_t shard, const WindowSet& unkept);
+  [[nodiscard]] Slot first_slot_after(Duration steady) const;
   void record(std::size_t shard, const Break& found);
-  void redate_breaks();
+  void redate_breaks(Duration step);
   void tell(node::Peer peer);
   void tell_stores();
 
@@ -104,7 +98,9 @@ class Coverage {
   std::set<node::Peer> told_gateways_;  // One mark of each run is enough for them.
   std::set<NodeId> gateways_heard_;
   std::set<NodeId> estimators_heard_;
-  std::map<std::size_t, UndatedBreak> undated_breaks_;  // By shard.
+  // By shard: what this run has recorded by a time that the stations have yet to bear out.
+  std::map<std::size_t, Break> undated_breaks_;
+  Instant steady_zero_;  // The cluster's time at the steady clock's zero, as of the last tick.
   archive::Trails trails_at_start_;
   std::uint64_t log_salt_ = 0;
   std::uint64_t log_salt_at_start_ = 0;

@@ -4,7 +4,10 @@
 
 namespace meridian::store {
 
-void Statements::set(NodeId store, Statement statement) {
+void Statements::set(NodeId store, Statement statement, Duration heard_at) {
+  constexpr Duration run_max = std::chrono::years{10};
+  const Duration start = heard_at - std::clamp(statement.breaks.run_so_far, Duration{0}, run_max);
+  started_at_[store] = all_.contains(store) ? std::min(started_at_[store], start) : start;
   damage_told_[store].add(WindowSet(statement.damaged));
   all_[store] = std::move(statement);
 }
@@ -59,11 +62,11 @@ bool Statements::has_heard_all_of(std::size_t shard) const {
 std::optional<Break> Statements::present_break(std::size_t shard) const {
   if (own().shards[shard].is_sure || sure_members_of(shard).size() >= archive::copies) return std::nullopt;
   const std::vector<NodeId> witnesses = witnesses_in(shard);
-  std::vector<Slot> starts;
+  std::vector<Duration> starts;
   archive::MachineCount unvouched(*site_);
   for (const NodeId store : witnesses) {
     const DiskState disk = disk_of(store, shard);
-    if (all_.contains(store)) starts.push_back(all_.at(store).breaks.began);
+    if (all_.contains(store)) starts.push_back(started_at_.at(store));
     if (!all_.contains(store) || disk == DiskState::lost ||
         !(all_.at(store).shards[shard].is_sure || all_.at(store).breaks.is_orderly))
       unvouched.add(store);

@@ -37,19 +37,19 @@ struct Breaks {
   // The store has recorded every break that came before this run, or else its disk is that of an orderly stop
   // at which it had. On the disk it is true only after a stop.
   bool is_orderly = false;
-  Slot began = 0;          // This run did. Live frames from this slot on came after it had.
+  Duration run_so_far{};   // No time of day, as a store that has just started may have a wrong one.
   Slot unbroken_from = 0;  // The end of the last break, in any shard.
   // By shard, and in slots, so that no doubt reaches past a break's end.
   std::vector<std::vector<archive::WindowSpan>> unvouched{};
-  MERIDIAN_FIELDS(is_orderly, began, unbroken_from, unvouched)
+  MERIDIAN_FIELDS(is_orderly, run_so_far, unbroken_from, unvouched)
 };
 
 struct Break {
-  Slot until = 0;
-  WindowSet at_stake;  // Slots, which go on past its end.
+  Duration ended_at{};  // By this store's steady clock.
+  WindowSet at_stake;   // Slots, which go on past its end.
 
-  [[nodiscard]] WindowSet unvouched() const {
-    return at_stake.shared_with(WindowSet(archive::WindowSpan{0, until}));
+  [[nodiscard]] WindowSet unvouched(Slot end) const {
+    return at_stake.shared_with(WindowSet(archive::WindowSpan{0, end}));
   }
 };
 
@@ -82,12 +82,13 @@ struct Statement {
 // One store's view: its own statement, and those of the stores that it has a link to.
 class Statements {
  public:
-  Statements(const site::SitePtr& site, NodeId self) : site_(site), self_(self), all_{{self, {}}} {}
+  Statements(const site::SitePtr& site, NodeId self, Duration started_at)
+      : site_(site), self_(self), all_{{self, {}}}, started_at_{{self, started_at}} {}
 
   Statement& own() { return all_.at(self_); }
   [[nodiscard]] const Statement& own() const { return all_.at(self_); }
   [[nodiscard]] const std::map<NodeId, Statement>& all() const { return all_; }
-  void set(NodeId store, Statement statement);
+  void set(NodeId store, Statement statement, Duration heard_at);
   void forget(NodeId store) { all_.erase(store); }
 
   // Retention has deleted these. They stay owed, so reads of them say so.
@@ -129,6 +130,7 @@ class Statements {
   const site::SitePtr& site_;
   NodeId self_;
   std::map<NodeId, Statement> all_;
+  std::map<NodeId, Duration> started_at_;  // At the latest, by this store's steady clock.
   WindowSet expired_;
   WindowSet spared_;  // Those that had gone before the disks were lost.
   // All that each has told of in this run. One that is killed can forget damage that a catch-up has met.
