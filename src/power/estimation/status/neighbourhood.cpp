@@ -51,7 +51,11 @@ bool Neighbourhood::begin(std::span<const StationIndex> stations) {
     for (auto [channel, last] = layout_.channels_of(station); channel < last; ++channel) add_row(channel);
   }
   own_rows_ = rows_.size();
-  return take_rows_up_to(nodes_.size() + first_nodes_min);
+  if (nodes_.size() > neighbourhood_nodes_max) return false;
+  // A large group has no room for all of those, but its factor is tested so well that a part nearly always
+  // does.
+  take_rows_up_to(nodes_.size() + first_nodes_min);
+  return true;
 }
 
 bool Neighbourhood::grow() { return taken_ < nodes_.size() && take_rows_up_to(2 * taken_); }

@@ -38,9 +38,10 @@ class Neighbourhood {
 
   explicit Neighbourhood(const Layout& layout);
 
-  // Takes the rows at the buses that the stations see. These two return false if it is then too large to use.
+  // Takes the rows at the buses that the stations see, as far as there is room. False if their own are too
+  // many.
   bool begin(std::span<const StationIndex> stations);
-  // To the rows at twice as many buses. Also false if there are no more.
+  // To the rows at twice as many buses. False if it is then too large to use, or there are no more.
   bool grow();
 
   [[nodiscard]] std::span<const RowIndex> rows() const { return rows_; }
