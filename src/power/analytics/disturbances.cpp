@@ -64,24 +64,39 @@ std::vector<Cause> switchings_since(const History& history, Instant time) {
   return causes;
 }
 
-// By branch: how its flow changed at that time, at once or within a second, whichever is more. Machines swing
-// in between. If the history no longer reaches back so far, nothing is known to have changed.
-Column flow_changes_at(const History& history, Instant time) {
+// By row: how far a quantity moved at that time, at once or within a second, whichever is more. Machines
+// swing in between. If the history no longer reaches back so far, nothing is known to have changed.
+Column changes_at(const History& history, Instant time, Column Tick::* column) {
   const Slot age = history.newest().index - tick_of(time);
   const Ticks before = history.aged(age + StepWindow::side_ticks, age + StepWindow::half_gap_ticks);
-  Column changes_pu(history.equipment().branch_count());
+  Column changes_pu((history.newest().*column).size());
   if (before.empty()) return changes_pu;
-  const Column before_pu = mean_of(before, &Tick::p_from_pu);
+  const Column before_pu = mean_of(before, column);
   for (const Ticks after :
        {history.aged(age - 1, age - 4), history.aged(age - 5, age - StepWindow::middle_age)}) {
     if (after.empty()) continue;
-    const Column after_pu = mean_of(after, &Tick::p_from_pu);
+    const Column after_pu = mean_of(after, column);
     for (std::size_t row = 0; row < changes_pu.size(); ++row) {
       const float change_pu = std::abs(after_pu[row] - before_pu[row]);
       changes_pu[row] = std::isnan(change_pu) ? INFINITY : std::max(changes_pu[row], change_pu);
     }
   }
   return changes_pu;
+}
+
+// These buses, and those whose voltage moved along with theirs. The loads there follow it.
+std::vector<BusIndex> with_sagged(const Equipment& equipment, const Column& sags_pu,
+                                  std::vector<BusIndex> buses) {
+  constexpr float felt_pu = 0.01F;
+  std::set<BusIndex> seen(buses.begin(), buses.end());
+  for (std::size_t next = 0; next < buses.size(); ++next) {
+    for (const grid::BranchEnd& end : equipment.topology.ends_at(buses[next])) {
+      const float sag_pu = sags_pu[end.far_bus];
+      if (std::isfinite(sag_pu) && sag_pu > felt_pu && seen.insert(end.far_bus).second)
+        buses.push_back(end.far_bus);
+    }
+  }
+  return buses;
 }
 
 }  // namespace
@@ -208,7 +223,7 @@ void DisturbanceDetector::judge(const History& history, Waiting& waiting) {
   const Equipment& equipment = history.equipment();
   note_switchings(history, waiting.began);
   const Instant judged = std::exchange(waiting.judged, history.newest().first);
-  std::map<Instant, Column> changes_pu;
+  std::map<Instant, std::pair<Column, Column>> changes;  // Of flows and of voltages.
   const auto rows_of = [&](std::span<const BusNumber> numbers) {
     std::vector<BusIndex> rows;
     for (const BusNumber number : numbers) {
@@ -224,13 +239,25 @@ void DisturbanceDetector::judge(const History& history, Waiting& waiting) {
     if (std::ranges::none_of(causes_,
                              [&](const Cause& one) { return is_of_its_time(one) && one.noted > judged; }))
       return false;
+    if (!changes.contains(step.time))
+      changes[step.time] = {changes_at(history, step.time, &Tick::p_from_pu),
+                            changes_at(history, step.time, &Tick::vm_pu)};
+    const auto& [flows_pu, sags_pu] = changes[step.time];
     std::map<BusIndex, float> wanted_pu;
+    std::vector<BusIndex> unbounded;
     for (const Cause& cause : causes_ | std::views::filter(is_of_its_time)) {
-      for (const BusIndex bus : rows_of(cause.buses)) wanted_pu[bus] += std::fmin(in_pu(cause.mw), INFINITY);
+      for (const BusIndex bus : rows_of(cause.buses)) {
+        if (std::isnan(cause.mw)) {
+          unbounded.push_back(bus);
+        } else {
+          wanted_pu[bus] += in_pu(cause.mw);
+        }
+      }
     }
-    if (!changes_pu.contains(step.time)) changes_pu[step.time] = flow_changes_at(history, step.time);
-    return could_transfer(equipment, changes_pu[step.time], rows_of(std::array{step.from, step.to}),
-                          std::move(wanted_pu), in_pu(step.mw) / 2);
+    for (const BusIndex bus : with_sagged(equipment, sags_pu, std::move(unbounded)))
+      wanted_pu[bus] = INFINITY;
+    return could_transfer(equipment, flows_pu, rows_of(std::array{step.from, step.to}), std::move(wanted_pu),
+                          in_pu(step.mw) / 2);
   });
 }
 

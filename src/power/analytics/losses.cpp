@@ -209,7 +209,9 @@ bool shows_a_loss(const FlowChanges& changes, const InjectionStep& found, BusInd
       const grid::Branch& branch = changes.equipment().network.branches[one.second];
       return one.first > std::abs(found.step.size) / 2 &&
              is_mostly(changes.window().after, one.second, state) &&
-             changes.places().of(branch.from) == found.place.front() && changes.is_in_a_mesh(one.second);
+             (changes.places().of(branch.from) == found.place.front() ||
+              changes.places().of(branch.to) == found.place.front()) &&
+             changes.is_in_a_mesh(one.second);
     });
   };
   if (found.place.size() > 1 && has_in_it(branch_flag::closed)) return false;  // It turns its ends too.

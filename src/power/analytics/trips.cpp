@@ -289,7 +289,7 @@ void TripDetector::search_undoubted(const FlowChanges& changes, const SwitchingW
     if (onset == nullptr) continue;
     const std::vector<BusIndex> ends{branch.from, branch.to};
     const FlowChanges::Witnesses witnesses = changes.witnesses(ends, *onset, carried / 4);
-    if (!witnesses.any) continue;
+    if (!witnesses.any || losses.has_found(onset->first, equipment.numbers_of(ends))) continue;
     losses.explain(onset->first, equipment.numbers_of(ends));
     const auto known = open_.find(equipment.name_of(index));
     if (opens && known == open_.end()) {
