@@ -58,6 +58,10 @@ A tester found two ways for a wrong clock to hold a switch in a wrong position, 
 
 A gateway now dates nothing until three nodes have backed its time once, or it has had an estimate. Until then it takes only reports that bring a time which isn't ahead, and no heartbeat. We considered having the stores drop reports from the future, but that misses the second case, where their clocks are as wrong. The cost is that a site which has never heard a station refuses reports with no time.
 
+## When all stores lose reports
+
+If all five stores came back on old disks, running estimators kept the lost reports, and one that restarted was sure of the old state. A switch then flipped 39 times in 10 s, unmarked. Dropping what the stores had lost would have made all five agree, but on a wrong position. So an estimator now compares each store's new life with what it knows, and hands back what is missing once that store has caught up. Handing back everything at each restart was simpler, but would send every store a whole scan from each estimator.
+
 ## What it costs
 
 A report takes 0.6 to 0.7 s in place of about 0.1. A trip and its reclosing within one tenth of a second show only as closed.

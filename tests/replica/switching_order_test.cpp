@@ -45,6 +45,8 @@ class CountingFeed {
     for (const auto& [point, put] : last_puts_) Cluster::tell_node(store, put);
   }
 
+  void forget_estimates() { first_ = cluster.present(); }
+
   struct Estimate {
     std::ptrdiff_t has = 0, due = 0, long_due = 0;  // Counts of reports.
     bool is_marked = false;
@@ -189,6 +191,27 @@ TEST_P(SwitchingOrder, ReplicasThatSleptThroughASplitServeItThoughTheirLinksCome
   }
   feed.cluster.world.run_for(2s);
   feed.cluster.world.mend_all();
+  expect_exactly_the_due_reports(feed);
+}
+
+TEST_P(SwitchingOrder, AReplicaThatRestartsAfterAllStoresLostReportsHasThemToo) {
+  const std::vector<SimulatedHost*>& stores = feed.cluster.with(Role::store);
+  std::vector<SimulatedDisk::Image> images;
+  images.reserve(stores.size());
+  for (SimulatedHost* store : stores) images.push_back(store->disk().image());
+  feed.report_for(2s);
+  feed.cluster.world.run_for(2s);
+  for (SimulatedHost* store : stores) store->kill();
+  for (std::size_t index = 0; index < stores.size(); ++index) {
+    stores[index]->disk().restore(GetParam() < 4 ? images[index] : SimulatedDisk::Image{});
+    stores[index]->start();
+  }
+  feed.cluster.world.run_for(5s);
+  feed.forget_estimates();
+  SimulatedHost& replica = *feed.some(Role::estimator, 1).front();
+  replica.kill();
+  replica.start();
+  feed.cluster.world.run_for(7s);
   expect_exactly_the_due_reports(feed);
 }
 

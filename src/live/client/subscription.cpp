@@ -386,7 +386,8 @@ class Subscription::Links {
     is_time_unproven_ = false;
     const bool first = estimate.version == 1;
     // It may come before any clock shows that the feed began in the past.
-    if (began_offset_ && estimate.time > Instant{net::steady_clock() + *began_offset_ + step_back_waited_max})
+    if (began_offset_ && !merger_.last_estimate() &&
+        estimate.time > Instant{net::steady_clock() + *began_offset_ + step_back_waited_max})
       start_over(estimate.time);
     if (estimate.mark == wire::Mark::first) clock_.note_estimate(estimate.time, link.last_heard);
     if (first && is_fresh(slot)) note_news(link);

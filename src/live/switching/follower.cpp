@@ -44,19 +44,22 @@ void Follower::forget(node::Peer peer) {
 }
 
 bool Follower::on_message(node::Peer from, ByteView message) {
-  if (from.role != Role::store || kind_of(message) != logbook::Page::kind) return false;
+  if (from.role != Role::store) return false;
+  if (kind_of(message) != logbook::Page::kind) return kind_of(message) == logbook::Synced::kind;
   const auto found = stores_.find(static_cast<NodeId>(from.id));
   if (found == stores_.end()) return true;
   Store& store = found->second;
   auto page = decode<logbook::Page>(message);
   // A store whose clock has stepped back begins a new life, and takes back its promises.
-  if (page.end.life != store.cursor.life && store.cursor.life != 0) store.sealed = {{}, {}};
+  const bool begins_life = page.end.life != store.cursor.life && store.cursor.life != 0;
+  if (begins_life) store.sealed = {{}, {}};
+  const bool ends_comparison = (begins_life || store.is_compared) && page.is_last && page.is_caught_up;
+  store.is_compared = (begins_life || store.is_compared) && !ends_comparison;
   for (const logbook::Entry& entry : page.entries)
     store.waiting_from = std::min(store.waiting_from, entry.updated);
-  if (!page.entries.empty()) {
-    has_seen_reports_ = true;
-    pages_.push_back({found->first, std::move(page.entries)});
-  }
+  has_seen_reports_ |= !page.entries.empty();
+  if (!page.entries.empty() || (has_seen_reports_ && (begins_life || ends_comparison)))
+    pages_.push_back({found->first, std::move(page.entries), begins_life, ends_comparison});
   store.cursor = page.end;
   store.is_asked = false;
   take_seal(store);
@@ -169,6 +172,12 @@ void Follower::finish(Job& job) {
   planned_stores_ = std::move(job.stores);
   holders_ = std::move(job.holders);
   feed_ = std::move(job.feed);
+  for (const auto& [store, entries] : job.lost) {
+    for (std::uint64_t number = 1; number <= entries.size(); ++number) {
+      host_.send({Role::store, store}, logbook::Put{number, entries[number - 1], logbook::Volume::switching,
+                                                    number < entries.size()});
+    }
+  }
   if (!job.settings) return;
   // A model that no longer serves may still have corrections to come.
   for (const auto& [model, settings] : std::exchange(settings_, *std::move(job.settings))) {
@@ -186,9 +195,11 @@ void Follower::finish(Job& job) {
 }
 
 void Follower::work(Job& job) {
-  for (const auto& [store, entries] : std::exchange(job.pages, {})) {
+  for (const News& news : std::exchange(job.pages, {})) {
     try {
-      for (const logbook::Entry& entry : entries) saved_.add(store, entry);
+      if (news.begins_life) saved_.begin_comparing(news.store);
+      for (const logbook::Entry& entry : news.entries) saved_.add(news.store, entry);
+      if (news.ends_comparison) job.lost[news.store] = logbook::entries_of(saved_.take_lost_by(news.store));
     } catch (const Malformed& error) {
       log::warn("a store's reports of switches can't be read: {}", error.what());
     }

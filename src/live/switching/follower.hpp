@@ -8,6 +8,9 @@ namespace meridian::switching {
 
 // An estimator's part: it reads SCADA's reports from its shard's stores, and keeps the settings of the next
 // moments worked out, away from the node's thread. See logbook/report_timeline.hpp.
+//
+// It hands back what all stores have lost with their disks. Otherwise a replica that restarted would be sure
+// of another state than those that ran on.
 class Follower {
  public:
   // `site` is the replica's own, which it keeps up to date.
@@ -31,6 +34,7 @@ class Follower {
   struct Store {
     logbook::Cursor cursor;
     bool is_asked = false;
+    bool is_compared = false;  // It has begun a new life, and has yet to show all that it has.
     logbook::Span sealed{{}, {}};
     std::optional<node::ReportsSeal> unread_seal;  // It covers versions that are still to come.
     // The earliest time from which a version holds that is waiting, and that is with the worker.
@@ -39,6 +43,7 @@ class Follower {
   struct News {
     NodeId store = 0;
     std::vector<logbook::Entry> entries;
+    bool begins_life = false, ends_comparison = false;
   };
   using Settings = std::map<Digest, std::vector<SettingPtr>>;  // By model.
   struct Job {
@@ -52,6 +57,7 @@ class Follower {
     std::optional<Settings> settings{};  // If they have changed.
     std::set<SavedReports::Holders> holders{};
     FeedState feed{};
+    std::map<NodeId, std::vector<logbook::Entry>> lost{};  // By the store that has lost them.
   };
 
   [[nodiscard]] const std::vector<NodeId>& own_stores() const;

@@ -7,7 +7,9 @@
 namespace meridian::switching {
 
 void SavedReports::add(NodeId store, const logbook::Entry& version) {
+  const auto anew = shown_anew_.find(store);
   for (const Report& report : reports_in(version)) {
+    if (anew != shown_anew_.end()) anew->second.insert_or_assign(report.point, report);
     if (const auto old = settled_.find(report.point);
         old != settled_.end() && old->second.rank() >= report.rank())
       continue;
@@ -17,6 +19,17 @@ void SavedReports::add(NodeId store, const logbook::Entry& version) {
     };
     if (std::ranges::none_of(claims, implies_it)) claims.push_back({store, report, version.updated});
   }
+}
+
+std::vector<Report> SavedReports::take_lost_by(NodeId store) {
+  const auto shown = shown_anew_.extract(store);
+  if (!shown) return {};
+  std::vector<Report> lost = in_force_at(Instant::max());
+  std::erase_if(lost, [&](const Report& report) {
+    const auto its = shown.mapped().find(report.point);
+    return its != shown.mapped().end() && its->second.rank() >= report.rank();
+  });
+  return lost;
 }
 
 // Leaves only the claims that can still matter, and returns the newest report that holds at `oldest`.

@@ -16,6 +16,10 @@ class SavedReports {
   using Holders = std::vector<Instant>;
 
   void add(NodeId store, const logbook::Entry& version);  // Throws Malformed.
+  // A store that has begun a new life shows all that it has again. The second call ends that, and gives the
+  // reports that three stores once had and that it now lacks.
+  void begin_comparing(NodeId store) { shown_anew_[store].clear(); }
+  std::vector<Report> take_lost_by(NodeId store);
   // Works out what follows from all that was added, for `oldest` and later. False if that is as before.
   bool settle(std::span<const NodeId> stores, Instant oldest, const Feeders& feeders);
 
@@ -43,6 +47,7 @@ class SavedReports {
   std::map<PointId, std::vector<Claim>> claims_;  // Of newer reports than those.
   std::vector<Change> changes_;                   // After the oldest time. By point, and the newest first.
   std::set<Holders> holders_;
+  std::map<NodeId, std::map<PointId, Report>> shown_anew_;
 };
 
 }  // namespace meridian::switching

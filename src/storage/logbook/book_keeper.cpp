@@ -78,8 +78,9 @@ void BookKeeper::answer_proposals() {
 void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
   const Role role = role_of(from);
   const Topic topic = put.entry.topic;
+  const bool is_trusted = role == Role::gateway || role == Role::estimator;  // The latter hands reports back.
   const bool may = volume_ == Volume::switching
-                       ? topic == Topic::reports && (role == Role::gateway || role >= Role::operator_)
+                       ? topic == Topic::reports && (is_trusted || role >= Role::operator_)
                        : role == Role::gateway && (topic == Topic::event || topic == Topic::watch ||
                                                    topic == Topic::partial_watch || topic == Topic::pulse ||
                                                    topic == Topic::provisional || topic == Topic::dropped ||
@@ -91,10 +92,9 @@ void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
     if (date_no_later_than(now, reports) > 0) put.entry.body = entries_of(std::move(reports)).front().body;
     // A gateway takes only the model's points. An operator's own program may send any.
     const Entry* held = book_.find(put.entry.key());
-    const std::size_t before = role != Role::gateway && held != nullptr ? reports_in(*held).size() : 0;
-    if (role != Role::gateway &&
-        reports_in(held != nullptr ? join_reports(*held, put.entry) : put.entry).size() >
-            std::max(before, bucket_points_max(site_->models.largest().network)))
+    const std::size_t before = !is_trusted && held != nullptr ? reports_in(*held).size() : 0;
+    if (!is_trusted && reports_in(held != nullptr ? join_reports(*held, put.entry) : put.entry).size() >
+                           std::max(before, bucket_points_max(site_->models.largest().network)))
       throw Malformed("those are reports of more points than the model has");
   }
   book_.merge(put.entry);
@@ -163,7 +163,7 @@ bool BookKeeper::has_read(const site::Shard& shard) {
 }
 
 void BookKeeper::follow() {
-  // Lost reports leave no mark, as SCADA's next scan brings them again.
+  // Lost reports leave no mark, as the estimators hand them back, and SCADA's next scan brings them again.
   bool has_all = knows_losses_ || volume_ == Volume::switching;
   const auto is_read = [this](NodeId keeper) { return keeper != host_.self() && followed_[keeper].is_read; };
   bool has_most = true;

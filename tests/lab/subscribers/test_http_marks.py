@@ -52,6 +52,14 @@ def test_an_http_stream_does_not_mark_the_skips_of_a_proven_time(lab):
     assert not any("time_unproven" in one for one in skips)
 
 
+def open_stream(site, api):
+    def dial():
+        with suppress(OSError):
+            return (got := api.open("live")).status == 200 and got
+
+    return site.stream(wait_for(dial, "a stream"))
+
+
 def test_an_http_stream_marks_its_own_skips_while_its_gateway_serves_nobody(lab):
     site = lab.wired()
     set_ahead = site.give_clocks(*site.nodes)
@@ -60,11 +68,23 @@ def test_an_http_stream_marks_its_own_skips_while_its_gateway_serves_nobody(lab)
     site.kill(*site.nodes)
     set_ahead(7200)
     site.launch(*site.nodes)
-
-    def dial():
-        with suppress(OSError):
-            return (got := api.open("live")).status == 200 and got
-
-    records = site.stream(wait_for(dial, "a stream"))
+    records = open_stream(site, api)
     future = wait_for(lambda: [one for one in firsts(records) if time_of(one) > time.time() + 60], "a skip")
     promise(all(one.get("time_unproven") for one in future), "it skips future timestamps with no mark")
+
+
+def test_an_http_stream_repeats_nothing_as_its_gateway_learns_that_its_clock_is_behind(lab):
+    site = lab.wired(rate=20, wait_ms=80, deadline_ms=250)
+    set_ahead = site.give_clocks("gateway-1")
+    site.begin()
+    api = Api(site)
+    site.kill("gateway-1")
+    site.cut(["gateway-1"], [name for name in site.nodes if name != "gateway-1"])
+    set_ahead(-30)
+    site.launch("gateway-1")
+    records = open_stream(site, api)
+    wait_for(lambda: firsts(records), "a skip")
+    lab.heal()
+    wait_for(lambda: len(estimates(firsts(records))) > 60, "estimates")
+    times = [time_of(one) for one in firsts(records)]
+    promise(times == sorted(set(times)), "it repeats timestamps, or goes back")
