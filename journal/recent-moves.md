@@ -82,7 +82,7 @@ Small grids with few signed stations pay most, as the table for case118 shows. T
 
 ## What is left
 
-The rule trusts signed stations, as the bounds do. With the errors put at signed stations, 21 of 1,200 sensor errors and 4 of 144 drifting clocks left a wrong value or a broken bound on generated grids of 100 buses.
+At first the rule trusted signed stations, as the bounds do: see [lone-signed-voltages.md](lone-signed-voltages.md).
 
 We kept the rules for short circuits' draws, quarrels and fringes. In the prototype, 3,483 short circuits left 55 wrong values in place of 3 without the quarrels. Without the fringes, slow bends and cold starts went wrong. Without the draws, a faulted line goes unnamed.
 

@@ -25,7 +25,7 @@ A signed phasor is used only if it differs from that of its device's frame befor
 | An exact zero that repeats | Used, if another phasor of the frame moves | Devices clamp open lines to zero. Leaving those out would put every such line in doubt for good. A sensor stuck at zero gives the same data, and is a wrong sensor. |
 | A frame with no new phasor | Its breaker bits go too | They are as old. |
 | Test sets | No exception | The plan was a column in stations.csv. It would have needed a new format of the model, to switch off a safety check. A source needs only noise, or 0.001 Hz of offset. |
-| Files | The older rule stays | A file may be computed, or have one timestamp. So a station that returns frozen from a gap in a file is still believed once. |
+| Files | The older rule stays | A file may be computed, or have one timestamp. After a gap, a signed phasor is compared with the next one: see below. |
 
 None of the other options was built.
 
@@ -56,3 +56,7 @@ Earlier runs, while the machine was overloaded, skipped up to 90 timestamps befo
 - An overload test failed because the system had become faster. Its simulated stations didn't chain, so each frame took two checks, and the keys got their tables in half the time. The test's squeeze was set by the work of the first second. The simulated stations now chain, as agents do.
 - The tests' noiseless meters were all frozen by this rule, and got a ripple in their last bits.
 - A frozen unsigned station that alone shows a bus is still one liar's word. Its sigma covered the error on 39 of 40 seeds.
+
+## Gaps in files
+
+A station that froze during a gap in a file was believed for one timestamp. We first left out every signed phasor that follows a gap, as a site does. That changed the documented example, whose stations come and go, and threw out sound readings in 0.5 users' files. But a file can be read ahead. So such a timestamp is held for up to a second, and the phasor is left out only if the next repeats it. One that has no next is like a file's only timestamp: a frozen device and a grid that really is in that state give the same row.

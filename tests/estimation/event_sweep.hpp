@@ -18,7 +18,7 @@ struct SweepOptions {
   int events_max = 100;
   double absent_share = 0;  // Of the stations, drawn anew for each event.
   bool whole_substations = true;
-  bool at_signed_stations = false;  // For sensors and clocks. No bound allows for that.
+  bool at_signed_stations = false;  // For sensors and clocks. No bound allows for one that nothing checks.
 };
 
 struct SweepScore {

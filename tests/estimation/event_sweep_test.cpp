@@ -35,6 +35,30 @@ TEST_P(EventSweeps, LeaveNoValueWrongOrOutsideABoundOnPublishedGrids) {
     expect_no_miss(grid::read_case(testing::outside_data() / "grids" / name), 1, 20);
 }
 
+// A bound takes signed readings to be right where nothing checks them. A sigma doesn't.
+TEST(EventSweepsAtSignedStations, LeaveNoValueWrong) {
+  for (const std::uint64_t seed : {3, 5, 8}) {
+    for (const bool whole_substations : {true, false}) {
+      for (const Trouble trouble : {Trouble::sensor, Trouble::clock}) {
+        const testing::SweepScore score =
+            testing::EventSweep(grid::generate_network(100, seed),
+                                {trouble, seed, 100, 0, whole_substations, true})
+                .run();
+        EXPECT_GT(score.events, 0);
+        EXPECT_EQ(score.wrong_at_once + score.wrong_later, 0) << seed << " " << whole_substations;
+      }
+    }
+  }
+}
+
+// A signed voltage here has one line to bear it out. A fault spoils the views across that line from both
+// ends, as a wrong impedance would.
+TEST(EventSweepsAtSignedStations, BreakNoBoundByBlamingALineForALoneVoltage) {
+  const testing::SweepScore score =
+      testing::EventSweep(grid::generate_network(100, 3), {Trouble::sensor, 3, 100, 0, true, true}).run();
+  EXPECT_EQ(score.misses, std::vector<std::string>{});
+}
+
 INSTANTIATE_TEST_SUITE_P(, EventSweeps,
                          ::testing::Values(Trouble::trip, Trouble::tap, Trouble::short_circuit,
                                            Trouble::sensor, Trouble::clock),

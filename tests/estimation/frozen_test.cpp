@@ -1,3 +1,4 @@
+#include "estimation/files/gap_watch.hpp"
 #include "estimation/fixtures.hpp"
 #include "estimation/memory/memory.hpp"
 
@@ -48,6 +49,36 @@ TEST_F(Freezing, ASignedChannelIsOutFromItsFirstRepeatUntilItMoves) {
     expect_bounds_to_hold(state, frame);
     if (frame == 599)
       testing::expect_same_buses(state, StateEstimator(model_, {}).recompute(read(frame), state.findings));
+  }
+}
+
+// The file lacks that station, or any rows at all, while it freezes.
+TEST_F(Freezing, ASignedStationThatReturnsFrozenFromAGapInAFileIsNeverBelieved) {
+  for (const bool others_go_on : {true, false}) {
+    start();
+    const auto is_in_gap = [](int frame) {
+      return (frame >= 80 && frame < 200) || (frame >= 650 && frame < 660);
+    };
+    int next = 0;
+    GapWatch gaps(model_, [&]() -> std::optional<Readings> {
+      while (is_in_gap(next) && !others_go_on) ++next;
+      if (next == 700) return std::nullopt;
+      Readings readings = read(next);
+      if (is_in_gap(next++)) {
+        readings.stations[0] = {};
+        readings.values_pu[0] = no_value;
+      }
+      return readings;
+    });
+    int count = 0;
+    for (; const std::optional<Readings> readings = gaps.next(); ++count) {
+      const auto frame = static_cast<int>(readings->time.time_since_epoch() / frame_time);
+      const State state = estimator_->estimate(*readings);
+      expect_bounds_to_hold(state, frame);
+      const bool is_out = is_in_gap(frame) || (frame >= 200 && frame < thaws_at_);
+      ASSERT_EQ(state.buses[0].status, is_out ? BusStatus::unobservable : BusStatus::anchored) << frame;
+    }
+    EXPECT_EQ(count, others_go_on ? 700 : 570);
   }
 }
 

@@ -6,6 +6,8 @@
 #include "estimation/fixtures.hpp"
 #include "estimation/full/weights.hpp"
 #include "estimation/memory/usual_steps.hpp"
+#include "grid/case_file.hpp"
+#include "support/files.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -46,6 +48,23 @@ TEST(Storm, LosesFewHonestChannelsAndLeavesNoTrustedBusWrong) {
       EXPECT_EQ(score.wrong_with(BusStatus::contested) + score.outside_bound, 0);
     });
     EXPECT_GT(forged, 300);
+  }
+}
+
+// So few stations that only one is scrambled, and none of those that bend is accused.
+TEST(Storm, LeavesNoValueWrongOnASmallPublishedGrid) {
+  SKIP_WITHOUT_OUTSIDE_DATA();
+  const grid::Network network = grid::read_case(testing::outside_data() / "grids/case118.m");
+  for (const std::uint64_t seed : {4, 156, 214, 288}) {
+    const grid::ModelPtr model = testing::trial_model(network, seed);
+    const simulation::World world = testing::world_of(model, shipped("storm"), seed);
+    StateEstimator estimator(model, testing::steady);
+    Score score;
+    for (Slot slot = trial_start + 55; slot < trial_start + 600; slot += 5) {
+      const simulation::Snapshot snapshot = take_snapshot(world, slot);
+      score.add(*model, snapshot, estimator.estimate(snapshot.readings));
+    }
+    EXPECT_EQ(score.wrong_with(BusStatus::checked) + score.wrong_with(BusStatus::unchecked), 0) << seed;
   }
 }
 

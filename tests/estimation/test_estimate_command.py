@@ -176,6 +176,17 @@ def test_order_and_repeats_of_rows_change_nothing(ring):
     assert ring.named() == []
 
 
+def test_a_signed_station_that_comes_in_frozen_is_left_out_at_once(ring):
+    write(ring.folder / "stations.csv", "station,signed", ["1,yes", "2,no", "3,no", "4,no"])
+    (_, second, third), lines = sorted({entry[0] for entry in ring.readings}), []
+    for time, station, *rest in ring.readings:
+        times = [time] if station != 1 else [second, third] if time < second else []
+        lines += [reading(at, station, *rest) for at in times]
+    ring.states(lines)
+    assert {(m["station"], m["verdict"], m["reason"]) for m in rows_of(ring.folder / "out/measurements.csv")
+            if m["time"].startswith(second[:-1])} == {("1", "excluded", "frozen value")}
+
+
 def test_an_unsorted_pipe_is_refused_by_line(ring):
     done = ring.estimate([], readings="/dev/stdin", input="\n".join([HEADER, *ring.lines[::-1]]))
     assert done.returncode != 0 and "stdin:14: the rows are not in order" in done.stderr

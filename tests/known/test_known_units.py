@@ -45,10 +45,6 @@ def test_an_old_summary_of_deleted_frames_gives_no_forgery(lab):
     unit(lab, "store", "ThatWereMadeWithoutTheSecretGiveNoForgeryOnceTheirFramesAreDeleted")
 
 
-def test_replay_notices_a_status_that_only_a_second_path_would_earn(lab):
-    unit(lab, "replay", "NoticesAStatusThatOnlyASecondPathWouldEarn")
-
-
 def test_late_frames_make_corrections_under_overload(lab):
     unit(lab, "replica", "StillLetsLateFramesMakeCorrections")
 

@@ -3,7 +3,6 @@
 #include "estimation/state_estimator.hpp"
 #include "grid/base_values.hpp"
 #include "store/rig.hpp"
-#include "support/known.hpp"
 #include "wire/older_records.hpp"
 
 namespace meridian::testing {
@@ -201,8 +200,8 @@ TEST_F(ReplayOfOnePath, ConfirmsAnEstimateThatHadItsFramesByTwo) {
   EXPECT_EQ(confirm().at(0).outcome, Verdict::confirmed);
 }
 
-// Even a record that says so isn't held to the one concentrator that brought all its frames.
-TEST_F(ReplayOfOnePath, DISABLED_NoticesAStatusThatOnlyASecondPathWouldEarn) {
+// A record is held to the one concentrator that it says brought all its frames.
+TEST_F(ReplayOfOnePath, NoticesAStatusThatOnlyASecondPathWouldEarn) {
   archive_frames(first);
   lone_copies = {{rig.concentrators[0]->self(), {}}};
   for (StationId id = 1; id <= Rig::station_count; ++id) {
@@ -211,7 +210,6 @@ TEST_F(ReplayOfOnePath, DISABLED_NoticesAStatusThatOnlyASecondPathWouldEarn) {
   false_status = estimation::BusStatus::checked;
   publish(first, 1, {signed_station});
   const Verdict outcome = confirm().at(0).outcome;
-  PROMISE();
   EXPECT_EQ(to_string(outcome), "differs");
 }
 

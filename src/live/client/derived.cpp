@@ -21,7 +21,7 @@ class Paths {
     }
   }
 
-  // A record doesn't say which of its concentrators a station with one path came through.
+  // A station with one path that isn't listed is taken to have come through any of its concentrators.
   [[nodiscard]] bool may_share(CellId cell, const grid::Station& one, const grid::Station& other) const {
     const auto first = vias_.find({cell, one.id}), second = vias_.find({cell, other.id});
     if (first != vias_.end() && second != vias_.end()) return first->second == second->second;

@@ -8,6 +8,7 @@
 #include "archive/reader/frame_checker.hpp"
 #include "archive/reader/parallel.hpp"
 #include "estimation/cell_state.hpp"
+#include "estimation/lone_copies.hpp"
 #include "estimation/state_estimator.hpp"
 #include "frames/predecessor.hpp"
 #include "replay/other_models_switching.hpp"
@@ -60,8 +61,10 @@ struct Job {
   std::vector<estimation::Finding> findings;  // Of a published estimate, in `model`.
   std::vector<Had> had;                       // Empty: take all there is.
   std::map<StationId, std::size_t> picks;     // Which of conflicting frames it had; else the first to come.
-  std::map<StationId, NodeId> lone_paths;  // Where the estimate says whose copy it used, no pick is needed.
-  switching::SettingPtr setting;           // Of a published estimate.
+  // By station. Where the estimate says whose copy it used, no pick is needed. Empty if `had` is.
+  std::vector<NodeId> sole_paths;
+  bool tells_every_path = false;  // Release 0.5 and those before left out the stations that have only one.
+  switching::SettingPtr setting;  // Of a published estimate.
   // Results.
   std::shared_ptr<const estimator::SlotInput> input;
   bool has_frames = false;
@@ -74,10 +77,8 @@ struct Job {
 // A bus that one concentrator could move isn't `checked`, and near liars that widens its sigma. The archive
 // knows only a frame's first path, so it is the estimate that says where there was no second. 0 if there was.
 NodeId lone_path_of(const Job& job, grid::StationIndex index, const archive::Item& item) {
-  const grid::Station& station = job.model->stations[index];
-  if (station.paths == 1 && !job.had.empty()) return item.via;
-  const auto found = job.lone_paths.find(station.id);
-  return found == job.lone_paths.end() ? NodeId{0} : found->second;
+  if (job.sole_paths.empty()) return 0;
+  return job.model->stations[index].paths == 1 && !job.tells_every_path ? item.via : job.sole_paths[index];
 }
 
 // Of a signed frame, in its own block or the station's block before. Empty if they have none that is proved.
@@ -126,7 +127,9 @@ void add_station(Job& job, grid::StationIndex station, const Block& block, const
   if (copies.size() > 1) job.conflicting.push_back(id);
   if (copies.size() == 1 && had == Had::rival_frames && !job.had.empty()) job.rival_not_saved.push_back(id);
   if (copies.size() > 1 && had == Had::one_frame) {
-    const auto is_unused = [&](const CheckedFrame* frame) { return frame->item.via != job.lone_paths[id]; };
+    const auto is_unused = [&](const CheckedFrame* frame) {
+      return frame->item.via != job.sole_paths[station];
+    };
     if (!std::ranges::all_of(copies, is_unused)) std::erase_if(copies, is_unused);
     for (std::size_t pick = 1; pick < copies.size(); ++pick) job.other_picks.emplace_back(id, pick);
     copies = {copies.at(job.picks[id])};
@@ -328,9 +331,9 @@ int count_taps_differing(const wire::EstimateRecord& record, const grid::Model& 
   return count;
 }
 
-// A station of one path resends its unanswered frames to its next concentrator. So an estimate may have had
-// one by both, or by another than the archive did. The paths only decide whether a bus is `checked`, so the
-// best case and the worst cover all between.
+// A station of one path resends its unanswered frames to its next concentrator. So an older estimate may have
+// had one by both, or by another than the archive did. The paths only decide whether a bus is `checked`, so
+// the best case and the worst cover all between.
 enum class Paths : std::uint8_t { as_archived, two_each, all_the_same };
 
 estimation::Readings as_if_by(Paths paths, const Job& job) {
@@ -362,8 +365,7 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
   };
   const estimation::State state = recompute(job.input->readings, true);
   const std::vector<estimation::BusState>& again = state.buses;
-  // A bus claims less where its author had not seen a current steady. The estimate records neither that nor
-  // the paths of a station that has only one.
+  // A bus claims less where its author had not seen a current steady. No estimate records that.
   std::map<std::pair<Paths, bool>, std::vector<estimation::BusState>> variants;
   const auto variant = [&](Paths paths, bool all_steady) -> const std::vector<estimation::BusState>& {
     std::vector<estimation::BusState>& buses = variants[{paths, all_steady}];
@@ -393,8 +395,9 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
       return (paths != Paths::as_archived && is_same(variant(paths, true)[row])) ||
              is_same(variant(paths, false)[row]);
     };
-    const bool agrees = is_same(after) || is_same_by(Paths::as_archived) || is_same_by(Paths::two_each) ||
-                        is_same_by(Paths::all_the_same);
+    const bool agrees =
+        is_same(after) || is_same_by(Paths::as_archived) ||
+        (!job.tells_every_path && (is_same_by(Paths::two_each) || is_same_by(Paths::all_the_same)));
     result.buses_differing += agrees ? 0 : 1;
     valued_in_one += std::isnan(before.sigma_pu) != std::isnan(after.sigma_pu) ? 1 : 0;
     is_near = is_near && !(difference > older_release_sigmas * before.sigma_pu + voltage_tolerance_pu);
@@ -482,7 +485,8 @@ class Trials {
     std::map<StationId, std::size_t> picks;
     for (const auto& [station, pick] : job.other_picks | std::views::take(rival_trials_max)) {
       if (best.outcome != Outcome::ambiguous) break;
-      Job other{job.slot, job.model, job.findings, job.had, picks, job.lone_paths, job.setting};
+      Job other{job.slot, job.model,      job.findings,         job.had,
+                picks,    job.sole_paths, job.tells_every_path, job.setting};
       other.picks[station] = pick;
       gatherer_.gather(blocks, {&other, 1});
       const Confirmation result = judge(archived, other, solver_for(model_error));
@@ -538,9 +542,12 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
         job.setting = models.setting_of(job.model, head.switched);
         job.findings = estimation::findings_in(*job.model, {head.findings.begin(), head.findings.end()});
         job.had = frames_of(job.findings, *job.model);
+        std::map<StationId, NodeId> listed;
         for (const wire::LoneCopiesRecord& copies : head.lone_copies) {
-          for (const StationId station : copies.stations) job.lone_paths[station] = copies.via;
+          for (const StationId station : copies.stations) listed[station] = copies.via;
         }
+        job.sole_paths = estimation::sole_paths_from(*job.model, listed);
+        job.tells_every_path = head.revision > estimation::Revision::v0_5;
       }
       gatherer.gather(blocks, jobs);
       for (std::size_t at = 0; at < jobs.size(); ++at)

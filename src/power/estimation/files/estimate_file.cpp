@@ -4,6 +4,7 @@
 
 #include "estimation/cell_estimators.hpp"
 #include "estimation/disputes.hpp"
+#include "estimation/files/gap_watch.hpp"
 #include "estimation/files/state_tables.hpp"
 
 namespace meridian::estimation {
@@ -19,10 +20,11 @@ FileSummary estimate_file(const grid::ModelPtr& model, const std::filesystem::pa
     summary = {};
     CellEstimators estimator(model, options);
     StateTables tables(folder, model->cells.count() > 1);
+    GapWatch gaps(model, [&] { return file.next(); });
     const auto read_batch = [&] {
       std::vector<Readings> batch;
       while (batch.size() < batch_size) {
-        std::optional<Readings> next = file.next();
+        std::optional<Readings> next = gaps.next();
         if (!next) break;
         batch.push_back(std::move(*next));
       }

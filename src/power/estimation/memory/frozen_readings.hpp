@@ -8,6 +8,8 @@
 
 namespace meridian::estimation {
 
+constexpr double still_reading_max_pu = 0.01;  // A dead circuit may rightly read the same for ever.
+
 // Finds the channels that repeat an old reading. A live phasor has noise and turns, so it doesn't stay the
 // same to the bit, unless it is coarsely rounded or was computed.
 //

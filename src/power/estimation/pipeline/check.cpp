@@ -4,6 +4,7 @@
 #include "estimation/screening/polarity.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/status/inner_voltages.hpp"
+#include "estimation/status/lone_voltages.hpp"
 #include "estimation/status/stray_flows.hpp"
 #include "estimation/switching/reports.hpp"
 #include "estimation/switching/shown_splits.hpp"
@@ -209,6 +210,7 @@ void Check::grade_selection() {
   flag_unread_last_words(layout_, remembered_.unread, full_solve_.solution(), signed_solve_.state(),
                          selection_);
   open_disputes_.flag(remembered_, full_solve_.problem(), full_solve_.solution(), selection_);
+  flag_lone_suspects(layout_, intake_.values_pu(), full_solve_.solution(), selection_);
   const BusStates::Evidence evidence = examine_buses();
   bus_states_.flag_contradicted(evidence, selection_, team_);
   team_.run(was_solved_again_ ? 2 : 3, [&](int task) {
@@ -275,7 +277,7 @@ State Check::conclude() {
   team_.run(2, [&](int task) {
     if (task == 1) return name_suspect_branches();
     complete(state_);
-    recent_moves_.widen(time_, selection_, state_.buses);
+    recent_moves_.widen(time_, selection_, full_solve_.solution(), state_.buses);
   });
   name_stray_flows();
   return std::move(state_);

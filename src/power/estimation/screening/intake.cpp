@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
+#include "estimation/lone_copies.hpp"
 #include "estimation/screening/views.hpp"
 
 namespace meridian::estimation {
@@ -104,15 +105,7 @@ void Intake::expect_second_copies(const std::vector<NodeId>& usual) {
 }
 
 std::vector<LoneCopies> Intake::lone_copies() const {
-  std::map<NodeId, std::vector<StationId>> by_path;
-  for (StationIndex station = 0; station < std::ssize(sole_paths_); ++station) {
-    if (sole_paths_[station] != 0 && layout_.model->stations[station].paths > 1)
-      by_path[sole_paths_[station]].push_back(layout_.model->stations[station].id);
-  }
-  std::vector<LoneCopies> copies;
-  copies.reserve(by_path.size());
-  for (auto& [via, stations] : by_path) copies.push_back({via, std::move(stations)});
-  return copies;
+  return list_lone_copies(*layout_.model, sole_paths_, taken_.stations);
 }
 
 // The selection names a station by its channels, and one that has only breaker bits has none.

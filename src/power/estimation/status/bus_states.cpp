@@ -9,6 +9,7 @@
 #include "estimation/limits.hpp"
 #include "estimation/screening/polarity.hpp"
 #include "estimation/status/connections.hpp"
+#include "estimation/status/lone_voltages.hpp"
 #include "estimation/status/open_disputes.hpp"
 #include "estimation/status/ties.hpp"
 #include "grid/disjoint_sets.hpp"
@@ -17,6 +18,7 @@ namespace meridian::estimation {
 namespace {
 
 constexpr int withheld_hops = 3;
+constexpr double branch_gain_max = 1.2;
 constexpr double dead_voltage_max_pu = 0.01;
 
 template <class Solution>
@@ -200,7 +202,7 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
   std::set<BusIndex> contradicted, gauged;  // Patches.
   for (const BusIndex bus : buses) {
     double& quarrel = quarrels_pu[patches.find(bus)];
-    if (determines(evidence.full, bus)) gauged.insert(patches.find(bus));
+    if (determines(evidence.full, bus) && rests_on_flagged_[bus] == 0) gauged.insert(patches.find(bus));
     if (determines(evidence.full, bus))
       quarrel =
           std::max(quarrel, std::abs(evidence.full.voltages_pu[bus] - evidence.signed_only.voltages_pu[bus]));
@@ -209,7 +211,7 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
     if (!determines(evidence.full, bus) && std::ranges::any_of(layout_.topology.ends_at(bus), is_switched))
       quarrel = std::max(quarrel, 2 * std::abs(states[bus].voltage_pu));
     const auto has_silent_opponents = [&](ChannelIndex viewer) {
-      return is_in_open_dispute(selection, viewer);
+      return is_in_open_dispute(selection, viewer) || is_lone_suspect(layout_, selection, viewer);
     };
     if (std::ranges::any_of(layout_.viewers_of[bus], has_silent_opponents) ||
         (!determines(evidence.full, bus) && is_disputed_from_afar(layout_, selection, bus)))
@@ -217,7 +219,10 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
     for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
       const Meter& meter = layout_.meters[viewer];
       if (!selection.was_delivered(viewer) || !selection.was_delivered(meter.voltage)) continue;
-      if (selection.standing(viewer) == Standing::disputed) contradicted.insert(patches.find(bus));
+      if (selection.standing(viewer) == Standing::disputed ||
+          (meter.is_signed && selection.standing(viewer) == Standing::flagged &&
+           selection.reason(viewer) == Reason::sole_witness))
+        contradicted.insert(patches.find(bus));
       if (!meter.is_signed) gauged.insert(patches.find(bus));
       const Complex value = evidence.delivered_pu[viewer];
       const Sight& sight = layout_.sights[viewer];
@@ -233,7 +238,10 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
     const BusIndex patch = patches.find(bus);
     // Its opponents may have spoken through rows that show no bus, and then nothing tells how far off it is.
     const bool is_gauged = !contradicted.contains(patch) || gauged.contains(patch);
-    states[bus].bound_pu += is_gauged ? quarrels_pu[patch] : size_of(states[bus].voltage_pu) + voltage_max_pu;
+    // A quarrel that shows only at other buses comes here through a branch's voltage ratio.
+    const double gain = determines(evidence.full, bus) ? 1 : branch_gain_max;
+    states[bus].bound_pu +=
+        is_gauged ? gain * quarrels_pu[patch] : size_of(states[bus].voltage_pu) + voltage_max_pu;
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "estimation/signed/signed_state.hpp"
 #include "estimation/state_estimator.hpp"
+#include "estimation/status/lone_voltages.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -16,6 +17,8 @@ constexpr float anchored_move_min_pu = 0.005F;  // So that noise widens no ancho
 // At one phase, a real swing takes back what a lie has added. This outlasts the slowest swing's period.
 constexpr float peak_fading_s = 5;
 constexpr float peak_share = 0.75;
+
+constexpr std::size_t large_island_buses = 30;
 
 // A short circuit that the far end of a line feeds drags the metered end down too, and then shows no move.
 constexpr float sigmas_in_a_sag = 3;
@@ -60,6 +63,17 @@ bool RecentMoves::is_reference(BusIndex bus, const BusState& state, BusStatus st
   return state.status == status && ties_.is_read(bus) && has_history(bus, state);
 }
 
+// A lone signed voltage may itself be what has moved. While several stations lie it is still the best to go
+// by, unless a better one is beside it, or the accused are and may be right.
+bool RecentMoves::may_lead(BusIndex bus, const Selection& selection) const {
+  const auto is_accused = [&](ChannelIndex viewer) { return selection.is_accused(viewer); };
+  const auto speaks_against = [&](BusIndex at) {
+    return borne_out_[at] != 0 || std::ranges::any_of(layout_.viewers_of[at], is_accused);
+  };
+  return borne_out_[bus] != 0 || (accused_ > 1 && !speaks_against(bus) &&
+                                  std::ranges::none_of(layout_.neighbours_of[bus], speaks_against));
+}
+
 float RecentMoves::gap_s_before(Instant time) const {
   constexpr float first_gap_s = 0.01F;
   return last_ == Instant::min() ? first_gap_s : std::max(0.0F, static_cast<float>(to_seconds(time - last_)));
@@ -86,14 +100,14 @@ void RecentMoves::begin_frame(BusIndex bus, const Frame& frame) {
 }
 
 // Breadth first, from reached_[first] on. A checked bus on the way begins a frame of its own, as one station
-// can move it only a little. Several liars can move it by anything.
+// can move it only a little. Several liars can move it by anything, and one that is found seldom comes alone.
 void RecentMoves::spread(std::size_t first, std::span<const BusState> buses, const auto& is_open) {
   for (std::size_t next = first; next < reached_.size() && reached_.size() < buses.size(); ++next) {
     const std::int32_t frame = frame_of_[reached_[next]];
     for (const grid::BranchEnd& end : layout_.topology.ends_at(reached_[next])) {
       const BusIndex bus = end.far_bus;
       if (frame_of_[bus] >= 0 || is_open(end.branch)) continue;
-      if (!is_attacked_ && is_reference(bus, buses[bus], BusStatus::checked)) {
+      if (accused_ == 0 && is_reference(bus, buses[bus], BusStatus::checked)) {
         const Phasor first_factor = frames_[frame].first_factor;
         begin_frame(bus,
                     {quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu), bus, first_factor,
@@ -114,15 +128,28 @@ void RecentMoves::find_frames(const Selection& selection, std::span<const BusSta
   const auto is_done = [&] { return reached_.size() == buses.size(); };
   const auto seems_open = [&](BranchIndex branch) { return selection.branch(branch) == BranchState::open; };
   const auto is_said_open = [&](BranchIndex branch) { return selection.words().open[branch] != 0; };
+  const auto begin_at = [&](BusIndex bus) {
+    const Phasor factor = quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu);
+    begin_frame(bus, {factor, bus, factor, static_cast<float>(buses[bus].sigma_pu / alarm_sigmas)});
+  };
   // An island turns at its own frequency, so its own buses come first, even if they are only checked.
   for (const BusStatus status : {BusStatus::anchored, BusStatus::checked}) {
     const std::size_t first = reached_.size();
     for (BusIndex bus = 0; bus < layout_.bus_count && !is_done(); ++bus) {
-      if (frame_of_[bus] >= 0 || !is_reference(bus, buses[bus], status)) continue;
-      const Phasor factor = quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu);
-      begin_frame(bus, {factor, bus, factor, static_cast<float>(buses[bus].sigma_pu / alarm_sigmas)});
+      if (frame_of_[bus] < 0 && is_reference(bus, buses[bus], status) &&
+          (status == BusStatus::checked || may_lead(bus, selection)))
+        begin_at(bus);
     }
     spread(first, buses, seems_open);
+  }
+  // Or only lone. The mean of a large island is then steadier than that one sensor.
+  for (BusIndex bus = 0; bus < layout_.bus_count && !is_done(); ++bus) {
+    if (frame_of_[bus] >= 0 || !is_reference(bus, buses[bus], BusStatus::anchored)) continue;
+    const std::size_t first = reached_.size();
+    begin_at(bus);
+    spread(first, buses, seems_open);
+    if (const auto island = std::span(reached_).subspan(first); island.size() >= large_island_buses)
+      frames_[frame_of_[bus]] = {.factor = turn_of(island, buses)};
   }
   // But the very reading that is false may have made its bus seem an island.
   spread(0, buses, is_said_open);
@@ -141,7 +168,7 @@ void RecentMoves::find_frames(const Selection& selection, std::span<const BusSta
 bool RecentMoves::is_too_new(BusIndex bus, Instant time) const {
   const Usual& usual = usual_[bus];
   // While others lie, a value that jumps about takes a few timestamps to show that.
-  if (is_attacked_ && usual.watched_s < first_look_s) return true;
+  if (accused_ > 1 && usual.watched_s < first_look_s) return true;
   if (usual.sharp_looks == first_looks || last_ == Instant::min() ||
       (time <= last_ && usual.sharp_looks == 0))
     return false;
@@ -150,8 +177,10 @@ bool RecentMoves::is_too_new(BusIndex bus, Instant time) const {
 
 bool RecentMoves::is_sharp(BusIndex bus) const { return narrow_sigmas_pu_[bus] <= anchored_sigma_max_pu; }
 
-void RecentMoves::widen(Instant time, const Selection& selection, std::span<BusState> buses) {
-  is_attacked_ = selection.accused_stations(2) >= 2;
+void RecentMoves::widen(Instant time, const Selection& selection, const solver::Solution& full,
+                        std::span<BusState> buses) {
+  mark_borne_out(layout_, full, selection, borne_out_);
+  accused_ = selection.accused_stations(2);
   find_frames(selection, buses);
   const float gap_s = gap_s_before(time);
   const float fading = std::exp(-gap_s / peak_fading_s);
@@ -169,7 +198,7 @@ void RecentMoves::widen(Instant time, const Selection& selection, std::span<BusS
     const Frame& frame = frames_[frame_of_[bus]];
     float move_pu = move_of(bus, state, frame.factor);
     move_pu *= std::max(0.0F, 1 - believed_share(move_pu, gap_s));
-    if (is_attacked_) move_pu = std::max(move_pu, peak_share * fading * usual.peak_pu);
+    if (accused_ > 0) move_pu = std::max(move_pu, peak_share * fading * usual.peak_pu);
     double sigma_pu = move_pu / sigmas_in_a_move + frame.sigma_pu;
     if (is_unchecked && !ties_.is_read(bus))
       sigma_pu += std::max(0.0F, 1 - length_of(frame.factor)) / sigmas_in_a_sag;

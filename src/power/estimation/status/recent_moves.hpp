@@ -3,6 +3,7 @@
 #include "estimation/facts/shown_ties.hpp"
 #include "estimation/memory/learnt_steps.hpp"
 #include "estimation/selection.hpp"
+#include "solver/solver.hpp"
 
 namespace meridian::estimation {
 
@@ -16,7 +17,8 @@ class RecentMoves {
   RecentMoves(const Layout& layout, const ShownTies& ties, bool widens);
 
   // It changes nothing that later timestamps go by.
-  void widen(Instant time, const Selection& selection, std::span<BusState> buses);
+  void widen(Instant time, const Selection& selection, const solver::Solution& full,
+             std::span<BusState> buses);
   // By bus: as the last widen() found them.
   [[nodiscard]] std::span<const float> narrow_sigmas_pu() const { return narrow_sigmas_pu_; }
   // After widen(), for the same states. A timestamp that is not later than all before it is passed over.
@@ -49,6 +51,7 @@ class RecentMoves {
   [[nodiscard]] Phasor turn_of(std::span<const BusIndex> some, std::span<const BusState> buses) const;
   [[nodiscard]] bool has_history(BusIndex bus, const BusState& state) const;
   [[nodiscard]] bool is_reference(BusIndex bus, const BusState& state, BusStatus status) const;
+  [[nodiscard]] bool may_lead(BusIndex bus, const Selection& selection) const;
   [[nodiscard]] bool is_too_new(BusIndex bus, Instant time) const;
   [[nodiscard]] bool is_sharp(BusIndex bus) const;
   [[nodiscard]] float move_of(BusIndex bus, const BusState& state, Phasor factor) const;
@@ -61,7 +64,8 @@ class RecentMoves {
   Instant last_ = Instant::min();
 
   // Of the timestamp in hand.
-  bool is_attacked_ = false;
+  int accused_ = 0;  // Stations, counted up to two.
+  Flags borne_out_;  // By bus.
   std::vector<Frame> frames_;
   std::vector<std::int32_t> frame_of_;  // By bus.
   std::vector<BusIndex> reached_;
