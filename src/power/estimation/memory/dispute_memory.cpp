@@ -1,6 +1,7 @@
 #include "estimation/memory/dispute_memory.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace meridian::estimation {
 namespace {
@@ -11,6 +12,7 @@ constexpr Duration spreading_time = 100ms;
 // A dispute that has outlasted its first trials seldom ends soon. So where estimates come quickly, only one
 // in eight tries it again. A fixed period could miss a slow witness for ever.
 constexpr Duration quick_interval_max = 90ms;
+constexpr Duration pace_memory = 1s;
 bool is_drawn_for_retrials(Instant time) {
   return static_cast<std::uint64_t>(time.time_since_epoch().count()) * 0x9E37'79B9'7F4A'7C15ULL >> 61 == 0;
 }
@@ -28,7 +30,8 @@ std::vector<bool> named_channels(const grid::Model& model, std::span<const Findi
 }  // namespace
 
 void DisputeMemory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings) {
-  last_learnt_ = time;
+  // Corrections come in between, and say nothing of how quickly the timestamps do.
+  if (time > latest_ || time < latest_ - pace_memory) interval_ = abs(time - std::exchange(latest_, time));
   std::erase_if(entries_, [&](const auto& entry) {
     return entry.second.until < time - disorder_max || entry.second.last_seen > time + disorder_max;
   });
@@ -61,7 +64,8 @@ void DisputeMemory::learn(const grid::Model& model, Instant time, std::span<cons
 }
 
 void DisputeMemory::recall(const grid::Model& model, Instant time, Remembered& remembered) const {
-  const bool retries = abs(time - last_learnt_) > quick_interval_max || is_drawn_for_retrials(time);
+  const bool is_quick = interval_ <= quick_interval_max && abs(time - latest_) <= pace_memory;
+  const bool retries = !is_quick || is_drawn_for_retrials(time);
   for (const auto& [name, entry] : entries_) {
     if (time < entry.since || time >= entry.until) continue;
     const grid::ChannelIndex channel = find_channel(model, name);

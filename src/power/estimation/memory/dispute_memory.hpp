@@ -39,7 +39,8 @@ class DisputeMemory {
   };
 
   std::map<ChannelName, Entry> entries_;
-  Instant last_learnt_;
+  Instant latest_;
+  Duration interval_ = Duration::max();  // From the timestamp before that.
   std::optional<std::set<StationId>> vouched_;
 };
 

@@ -252,7 +252,8 @@ void OpenDisputes::try_on_whole_grid(Trials trials, const Evidence& evidence) {
 }
 
 void OpenDisputes::try_out(std::vector<Trial>& trials, const solver::Problem& problem,
-                           const solver::Solution& solution, const Selection& selection) {
+                           const solver::Solution& solution, const Selection& selection,
+                           bool may_solve_whole_grid) {
   Evidence evidence{problem, solution, selection, usual_.branch_open};
   solver::for_each_flag(usual_.branch_open, 1, [&](BranchIndex branch) {
     evidence.usually_open[branch] = problem.branch_open[branch];
@@ -266,6 +267,7 @@ void OpenDisputes::try_out(std::vector<Trial>& trials, const solver::Problem& pr
     }
   }
   try_all_nearby(trials, evidence);
+  if (!may_solve_whole_grid) return;
   Trials open;
   for (Trial& trial : trials) {
     if (!Trial::is_decided(&trial)) open.push_back(&trial);
@@ -294,7 +296,10 @@ void OpenDisputes::flag(const Remembered& remembered, const solver::Problem& pro
     }
   }
   if (trials.empty()) return;
-  try_out(trials, problem, solution, selection);
+  // Under attack some dispute is always new. One that needs the whole grid must not cost every estimate two
+  // more solves, so it stays open until all are due.
+  const bool all_are_due = remembered.on_trial.size() == remembered.disputed.size();
+  try_out(trials, problem, solution, selection, all_are_due || !remembered.unvouched.empty());
   for (const Trial& trial : trials) {
     if (trial.outcome == Trial::Outcome::passed) continue;
     std::vector<ChannelIndex> channels = trial.at_stake;

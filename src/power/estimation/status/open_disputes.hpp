@@ -26,7 +26,7 @@ class OpenDisputes {
 
   [[nodiscard]] std::vector<Trial> trials_for(std::span<const ChannelIndex> disputed) const;
   void try_out(std::vector<Trial>& trials, const solver::Problem& problem, const solver::Solution& solution,
-               const Selection& selection);
+               const Selection& selection, bool may_solve_whole_grid);
   void try_all_nearby(std::vector<Trial>& trials, const Evidence& evidence);
   void try_nearby(Trials trials, const Evidence& evidence, Neighbourhood& nearby) const;
   [[nodiscard]] std::vector<Neighbourhood::Reading> heard_in(const Neighbourhood& nearby,
