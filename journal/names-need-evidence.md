@@ -48,4 +48,45 @@ ANDES 1.10, with the cases of the manual. Seed 21 was simulated with them, and f
 
 As events of the severity `info` they would have reached every interface for nothing, but a calm grid would then have had a standing event. They are a part of the notes of what was watched. A note with any has a topic of its own, so release 0.5's readers call that span unwatched.
 
-Dark buses are left out. They change every few seconds on a large grid, and each estimate names them.
+Dark buses were left out at first, as they change every few seconds on a large grid. In the notes of watching they would have made release 0.5's readers call all time unwatched. So they have notes of their own, at most one a minute, which a full logbook drops first.
+
+## A spur whose flow stops
+
+A load that was switched off at the end of a radial line was told as a confirmed trip. We blamed skipped or thin estimates, and were wrong: with spurs in the property, about half of them gave a false trip with no skip at all. The estimator took a load that vanished for cut off, until SCADA's report said otherwise. That report had used to come within 0.3 s in our case, and now holds only from 0.6 s on. Real SCADA is slower still.
+
+| Option | Why not, or why |
+|---|---|
+| The detector waits for SCADA | It needs a guess at SCADA's delay, and does nothing for a site without it. |
+| The detector names no trip of a spur | It can't see the lost charging current that proves most of them, and the estimates would still call a live bus dead. |
+| **The estimator only doubts such a branch** | No false trip in 200 spurs. The cost is that a spur with no charging, bit, report or voltage beyond it is never `dead` or a `line trip`. |
+
+A doubted branch has no flow, so 5 of 100 such steps then went untold. A read flow that lapses into doubt is now followed until it comes back, or is heard to stay at nothing for 3 s.
+
+## What a harsher property found
+
+We added skips, thin estimates and corrections, ran it 3 s longer, and tried fresh seeds.
+
+| Fault | How often | Fix |
+|---|---|---|
+| A trip was looked for only in the one tick after its fourth open one, which a skip passes over | 1 of 100 busy trips | Any open branch that was closed in the last 3 s counts. |
+| A trip began while its meter was unheard, and had too late a time | 1 of 100 | `time_earliest` |
+| A reclosing raised a loss, held back for 7 s. The property had ended after 6. | 5 of 100, busy or not | A step with the size of an unmetered branch's flow is no loss if the far end mirrors a fifth of it. A machine that may only answer must have turned by 0.5°. |
+
+The first form of that rule asked only for a machine at the far end. It cost 4 of 99 lost loads and 2 of 41 thinly measured generators on ANDES, and the present form costs none.
+
+Of 1,200 changes on seeds 5000 to 5199, 6 had a wrong name when we first looked, and 4 after two more fixes. When busy it was 10, and then 8. Two were untold when busy. In the one that we had traced on other seeds, over a quarter of the estimates before the step were skipped, which a site declares as unwatched. Most of the wrong names come from the estimator's passing doubt of a line beside an unmetered one. Waiting out that doubt would delay every such trip from 1.1 to 4 s, and we haven't tried it. The others are an unmetered branch that opens among dark buses with a machine. From outside that is a loss there, to the last phasor.
+
+## One cause or two
+
+Any named event or switching used to account for every step within 0.6 s, anywhere. A distance in branches won't do, as a large loss moves flows across the whole grid. The flows must now have changed enough to carry half the step to the cause, by the maximum flow that we had for machines that answer.
+
+That first raised a disturbance beside a sag's alarm, since loads all around follow the voltage. A cause of unknown size now reaches as far as voltages moved by 0.01 pu.
+
+| ANDES, simulated again | Right before and after | Other events before and after | Disturbances before and after |
+|---|---|---|---|
+| 85 steps, seed 12 | 83 | 16 | 2 |
+| The same, thinly measured | 62 | 28 | 7 |
+| 23 oscillations, ringdowns and calm spans | 23 | 6 | 1 |
+| 27 thinly measured ones, seed 13 | 24 | 9 | 7, then 5 |
+
+A calm hour of 500 buses on a new seed, with other links lost each minute, raised nothing. In the storm at 3,000 buses the detectors told the same two events, and took 0.067 cores before and 0.062 after, in single runs on a busy machine.

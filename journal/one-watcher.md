@@ -46,6 +46,22 @@ The old code can't run there, so we broke the new on purpose, to see that the te
 
 ## What it costs
 
-An alarm waits for one more sync. Heads first raised a store's system calls from 44 to 47 a timestamp, as each was passed on by itself. A store now holds one for the entries that follow it, and two runs counted 43 and 45. A hole in a watcher's estimates delays alarms by 0.5 to 2 s, while it asks the archive. A gateway no longer keeps events on its disk, so if all stores are down and all gateways restart, only the last two minutes are told again.
+An alarm waits for one more sync. Heads first raised a store's system calls from 44 to 47 a timestamp, as each was passed on by itself. A store now holds one for the entries that follow it, and two runs counted 43 and 45. A hole in a watcher's estimates delays alarms by 0.5 to 2 s, while it asks the archive.
 
 We kept the rule that an event's first end stands. Nothing writes two ends now, but the files of releases 0.4 and 0.5 have them, and mean the first.
+
+## Long outages of the stores
+
+We had dropped the gateways' file of waiting events, as the saved run would find them again. But that run goes back only 150 s, so if all stores were down and all gateways restarted, an alarm that had been told was gone. Going back further would delay live alarms without bound. Provisional events are now kept in that file again. They need no merging, as they have a topic of their own.
+
+A model that tested real processes then found three more faults.
+
+| Fault | Fix |
+|---|---|
+| A restarted stand-in told an open breach under a new id, and one skipped timestamp kept that from being withdrawn. | It is withdrawn if the saved run watched a like event going on. A stand-in with no past gives `time_earliest`. |
+| A saved alarm ran on across a span that the run passed over, and swallowed its provisional end and later breaches. | A leader that can't go back first ends what was seen to end. |
+| All stores came back on old disks. Heads took the open alarms as told, and nothing wrote them again. | A gateway offers every open event again whenever a store's link comes up. |
+
+## Incidents that no gateway saw
+
+The archive has what each estimate named, but nothing said which time had been looked at. The notes of watching can't say, since events are caught up from the archive and incidents weren't. The gateways now share one entry, the time up to which all incidents are saved. If it stands still for 8 s, each reads the archive from there through the same sampler as live estimates, and merges the result as it would another gateway's. So a restart beside a running gateway reads nothing. It reads whole estimates, and so goes back a day at most.

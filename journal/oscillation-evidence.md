@@ -49,3 +49,11 @@ So the gain is mostly in fewer wrong claims. With stations at 13% of the buses, 
 ## Grids that lose step
 
 Before false faults, frequencies around the bus were 0.85 to 6.9 Hz apart, and before false losses 0.2 to 2.7. Before true ones they were under 0.01 Hz apart, in cases with no wander. A unit may really trip then, so a loss is dropped only if its injection also goes on heaving. Asking that all its output be gone didn't do: a machine that slips poles can average nearly that.
+
+## A small tone beside a large swing
+
+31 MW at 0.55 Hz went untold beside 240 MW at 0.5 Hz. They are 1.3 bins apart, so the small one has no peak. The pencil's other modes would have been the cheap answer, but it is fitted to the flows that swing most, which may lack the small one, and it finds modes in anything.
+
+We take the large mode out of every flow, with a ramp on its size so that a small error in its frequency does no harm. In the three flows with most left, a second wave is fitted together with it, since taking the first out alone takes much of the second too. What remains must pass the test for a steady tone. Under one beat in the span, the two are one swing that grows or fades, so 0.04 Hz is the limit.
+
+Of 100 drawn cases, 75 with a second tone, all came out right and none was made up. Three had failed at first for another reason: two oscillations that began together on one branch got one id, so one replaced the other. The id now takes in the frequency. ANDES's grades didn't change.

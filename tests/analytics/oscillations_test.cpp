@@ -77,6 +77,15 @@ TEST(Oscillations, ASmallOneIsToldBesideALargerAndNoneIsMadeUp) {
   }
 }
 
+TEST(Oscillations, TwoThatBeginTogetherOnOneBranchHaveTwoIds) {
+  Event one{.kind = Kind::oscillation, .branch = "10-20/1", .hz = 0.5}, other = one;
+  other.hz += one_oscillation_within_hz;
+  Bulletin bulletin(ring_start, {});
+  bulletin.tell(one);
+  bulletin.tell(other);
+  EXPECT_NE(one.id, other.id);
+}
+
 TEST(Oscillations, HarmonicsArePartOfTheirFundamental) {
   const Event event = only(named(events_in(
       40,

@@ -18,6 +18,9 @@ std::string id_of(const Event& event) {
   for (const unsigned char letter : event.limit + event.branch) hash = (hash ^ letter) * 16'777'619;
   // A notice that a limit can't be watched has no buses, and never a good input. So no alarm has its id.
   if (event.buses.empty()) hash += static_cast<std::uint32_t>(event.input);
+  // Two can begin together on one branch.
+  if (event.kind == Kind::oscillation && event.hz > 0)
+    hash += static_cast<std::uint32_t>(event.hz / one_oscillation_within_hz);
   return fmt::format("{}-{:08x}", id, hash);
 }
 
