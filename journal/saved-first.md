@@ -58,6 +58,8 @@ One run in three of the whole suite lost frames of a device that serves only its
 | A request lapses when the concentrator no longer hears that estimator | That takes 500 ms, and the first spare dials after 200. Not built. |
 | **While a link is silent, an estimator tells only concentrators that it has heard in its last tick. While links come back, it tells none.** | Chosen. None of 12 seeds has a needless dial. |
 
+On real processes, a spare dialled during 2 of 38 such cuts and after 3 of them, and now in none of 38.
+
 A dead process closes its links, so its failover is no slower. A frozen machine's waits for the spare's next heartbeat. If a reader dies during a cut of all concentrators, its spare begins up to 1.5 s later after the cut.
 
 A reader that really falls silent just before the others are cut off still gets a rival. The spare can't tell that from a reader that has died, where not dialling would lose the whole cut.
