@@ -97,6 +97,8 @@ The sweep's nine faults a line gave one miss in 60,800 on fresh seeds. A harsher
 | Count its sag beyond 0.02 pu | Not built. A fault through 0.3 pu is as many sigmas off, and sags far less. |
 | **Add a third of its sag, at `unchecked` buses that nobody reads** | The three worst places fell from 6.7, 7.0 and 15.1 sigmas to 4.3, 3.3 and 2.2, over all resistances and positions. |
 
+On fresh seeds, 85,000 such faults then left one miss. It was an unread `anchored` bus, 0.012 pu off and inside its bound, whose reference the same fault had dragged. So those get the sag too, up to a fifth of their bound. On further seeds, 60,000 then left none but two of that resonance on case300.
+
 A reference's usual size now follows with its time constant of a minute from the second second on. As a plain mean of the first minute, it took up most of a sag within seconds of a start.
 
 ## A bus with no past

@@ -116,6 +116,26 @@ TEST(RecentSag, IsCoveredAtABusThatOnlyACurrentShows) {
   }
 }
 
+TEST(RecentSag, BringsAnUnreadAnchoredBusesSigmaToAFifthOfItsBound) {
+  testing::Sketch sketch({1, std::polar(1.0, -0.005)});
+  const grid::BranchIndex line = sketch.line(0, 1);
+  sketch.draft.network.generators.resize(1);
+  sketch.station(grid::Signing::ed25519);
+  sketch.voltage(0);
+  sketch.current(0, line);
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  StateEstimator estimator(model, testing::steady);
+  for (Duration time{}; time < 4s; time += 100ms) {
+    const bool has_sagged = time >= 2s;
+    Readings readings = sketch.read(*model, 1h + time);
+    for (Complex& value_pu : readings.values_pu)
+      value_pu *= std::polar(has_sagged ? 0.95 : 1, 0.003 * to_seconds(time));
+    const BusState bus = estimator.estimate(readings).buses[1];
+    ASSERT_EQ(bus.status, BusStatus::anchored);
+    EXPECT_EQ(5.001 * bus.sigma_pu >= bus.bound_pu, has_sagged) << bus.sigma_pu << " " << bus.bound_pu;
+  }
+}
+
 TEST_F(RecentMove, IsKnownToTheSolverOfAModelWithAnotherBranch) {
   StateEstimator first(model_, testing::steady);
   watch(first, 5, 0);

@@ -39,6 +39,14 @@ std::complex<float> quotient_of(std::complex<float> one, std::complex<float> oth
   return one * std::conj(other) / std::norm(other);
 }
 
+// For a bus whose own voltage isn't read. A checked one is shown by two lines, or by one that can't hide a
+// short circuit. An anchored one's bound holds through any.
+double sigma_for_sag(const BusState& bus, float sag_pu) {
+  if (bus.status == BusStatus::unchecked) return std::max(0.0F, sag_pu) / sigmas_in_a_sag;
+  if (bus.status != BusStatus::anchored || sag_pu < anchored_move_min_pu) return 0;
+  return std::min<double>(sag_pu / sigmas_in_a_sag, bus.bound_pu / alarm_sigmas);
+}
+
 bool has_live_value(const BusState& bus) { return std::norm(bus.voltage_pu) > square(live_voltage_min_pu); }
 
 }  // namespace
@@ -171,10 +179,9 @@ void RecentMoves::widen(Instant time, const Selection& selection, std::span<BusS
     move_pu *= std::max(0.0F, 1 - believed_share(move_pu, gap_s));
     if (is_attacked_) move_pu = std::max(move_pu, peak_share * fading * usual.peak_pu);
     double sigma_pu = move_pu / sigmas_in_a_move + frame.sigma_pu;
-    if (is_unchecked && !ties_.is_read(bus))
-      sigma_pu += std::max(0.0F, 1 - length_of(frame.factor)) / sigmas_in_a_sag;
-    const bool is_slight = state.status == BusStatus::anchored && move_pu < anchored_move_min_pu;
-    if (is_slight || sigma_pu <= narrow_sigmas_pu_[bus]) continue;
+    if (state.status == BusStatus::anchored && move_pu < anchored_move_min_pu) sigma_pu = 0;
+    if (!ties_.is_read(bus)) sigma_pu += sigma_for_sag(state, 1 - length_of(frame.factor));
+    if (sigma_pu <= narrow_sigmas_pu_[bus]) continue;
     state.sigma_pu = std::max(state.sigma_pu, sigma_pu);
     state.loose_bound_pu += moves_in_a_loose_bound * move_pu;
   }
