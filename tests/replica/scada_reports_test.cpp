@@ -153,6 +153,9 @@ TEST_F(FollowingScada, ReportsThatAllStoresLostHoldNoLaterOneBack) {
   }
   report(switching::Kind::branch, 1, 1);
   cluster.world.run_for(2s);
+  EXPECT_TRUE(fits(watch(), "n+"));  // The estimators have handed the other opening back.
+  report(switching::Kind::branch, 2, 1);
+  cluster.world.run_for(2s);
   EXPECT_TRUE(fits(watch(), "o+"));
 }
 
