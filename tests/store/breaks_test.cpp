@@ -111,8 +111,13 @@ TEST(Breaks, HideNoLossUnderAnyFaultsOfDisks) {
       const Duration behind = share_stopped == 1 && (seed + round) % 3 == 0 ? 60s : 0s;
       for (SimulatedHost* host : site.machines) host->step_clock(-behind);
       site.start_all();
-      for (SimulatedHost* host : site.machines) host->step_clock(behind);
-      if (behind > 0s) site.rig.world.run_for(200ms);
+      const auto set_clocks = [&, by_a_restart = behind > 0s && random.chance(0.5)] {
+        if (by_a_restart) std::ranges::for_each(site.machines, &SimulatedHost::shut_down);
+        for (SimulatedHost* host : site.machines) host->step_clock(behind);
+        by_a_restart ? site.start_all() : site.rig.world.run_for(200ms);
+      };
+      const bool reads_first = behind > 0s && random.chance(0.3);
+      if (behind > 0s && !reads_first) set_clocks();
 
       for (const Slot slot : site.lost_slots()) {
         if (lost_before.insert(slot).second && (is_of_an_orderly_stop || slot == backfilled))
@@ -124,6 +129,7 @@ TEST(Breaks, HideNoLossUnderAnyFaultsOfDisks) {
         round = 3;
         break;
       }
+      if (reads_first) set_clocks();
     }
     site.count_time_in_doubt(seconds, in_doubt);
   }

@@ -235,6 +235,7 @@ class Store final : public node::Node {
       open_coverage();
       coverage_.on_damage(segment_store_.damaged_windows());
       coverage_.on_expired(segment_store_.expired().windows());
+      if (intake_.has_taken_timely_frame()) coverage_.on_timely_frame();
       coverage_.on_tick(now, standing_, keeper_.retention().unkept());
       if (!coverage_.is_loaded()) return host_.wake_by(now + Keeper::tick);
       next_tick_ = {now, Keeper::tick};

@@ -197,6 +197,12 @@ void Coverage::record(std::size_t shard, const Break& found) {
   add_spans(found.unvouched(end).spans(), breaks.unvouched[shard]);
 }
 
+// Until some station agrees with this store's time, a break may have ended any time later than it seems.
+WindowSet Coverage::open_ended_doubt(std::size_t shard) const {
+  const auto found = undated_breaks_.find(shard);
+  return has_timely_frame_ || found == undated_breaks_.end() ? WindowSet{} : found->second.at_stake;
+}
+
 // Machines often boot with their clocks behind. A step forward then shows that the break ended later.
 void Coverage::redate_breaks(Duration step) {
   for (const auto& [shard, found] : undated_breaks_) {
@@ -299,6 +305,8 @@ CoverageFile Coverage::file_with(const archive::Trails& step, bool is_stopping) 
   CoverageFile file{statements_.own(), receipts_.spans(), 0, log_salt_};
   file.statement.trails.add(step);
   file.statement.breaks.is_orderly &= is_stopping;
+  for (const auto& [shard, found] : undated_breaks_)
+    file.statement.breaks.is_orderly &= open_ended_doubt(shard).empty();
   return file;
 }
 
@@ -466,6 +474,7 @@ void Coverage::add_doubts_of_breaks(archive::SlotRange range,
   for (std::size_t shard = 0; shard < shards.size(); ++shard) {
     if (!shards[shard].is_judged) continue;
     WindowSet slots(statements_.own().breaks.unvouched[shard]);
+    slots.add(open_ended_doubt(shard));
     if (const std::optional<Break> found = statements_.present_break(shard)) {
       // One that it has yet to hear may show that there was none.
       shards[shard].is_judged = statements_.has_heard_all_of(shard);

@@ -30,6 +30,9 @@ class Coverage {
   // These windows have begun to get new items. Call it before those are acknowledged.
   void on_writes(Instant now, const WindowSet& windows, std::uint64_t log_salt);
   [[nodiscard]] std::uint64_t log_salt_at_start() const { return log_salt_at_start_; }  // As in CoverageFile.
+  void on_timely_frame() {
+    has_timely_frame_ = true;
+  }                                          // It was read in time, and is of this store's present.
   void on_wipe(archive::Window until);       // As Statement::wiped_until.
   void on_damage(const WindowSet& windows);  // All that have any now.
   void on_expired(WindowSet windows) { statements_.on_expired(std::move(windows)); }  // Likewise.
@@ -81,6 +84,7 @@ class Coverage {
   void judge_restore();
   void try_to_be_sure(std::size_t shard, const WindowSet& unkept);
   [[nodiscard]] Slot first_slot_after(Duration steady) const;
+  [[nodiscard]] WindowSet open_ended_doubt(std::size_t shard) const;  // In slots.
   void record(std::size_t shard, const Break& found);
   void redate_breaks(Duration step);
   void tell(node::Peer peer);
@@ -112,6 +116,7 @@ class Coverage {
   Duration last_new_estimator_;
   Duration saved_at_{}, next_saving_{};
   std::string start_failure_;
+  bool has_timely_frame_ = false;
   bool is_loaded_ = false;
   bool is_open_ = false;
   bool is_busy_ = false;

@@ -21,6 +21,7 @@ constexpr std::size_t unanswered_per_writer_max = 16 << 10;
 constexpr std::size_t frame_parcel_bytes_max = 256 << 10;
 constexpr std::size_t estimate_bytes_max = 4 << 20;
 constexpr std::size_t late_parcels_per_writer_max = 32;
+constexpr Duration timely_within = 1s;
 constexpr Duration step_doubted_for = 24h;
 // For one parcel.
 constexpr std::size_t loaded_bytes_max = 32 << 20;
@@ -350,6 +351,9 @@ archive::Holding Intake::admit(Instant now, node::Peer from, std::uint64_t id, s
                     : Outcome::try_later;
       if (outcome == Outcome::saved) insert(now, key_of(record).stream, item, configuration);
       if (outcome == Outcome::saved && came_live(record)) keeper_.clock().on_live_frame(record.slot);
+      if (!has_taken_timely_frame_ && outcome == Outcome::saved && item.standing == wire::Standing::prompt)
+        has_taken_timely_frame_ =
+            std::chrono::abs(now - site_->settings.rate.time_of(record.slot)) < timely_within;
       if (outcome == Outcome::over_cap && held) outcome = Outcome::saved;  // Only its verdict is turned away.
     }
     if (outcome != Outcome::saved) answer.refusals.push_back({index, outcome});

@@ -20,6 +20,7 @@ class Intake {
   void on_link_down(node::Peer peer);
   void on_wake(Instant now);
   void on_site();
+  [[nodiscard]] bool has_taken_timely_frame() const { return has_taken_timely_frame_; }
 
  private:
   struct Frame {
@@ -81,6 +82,7 @@ class Intake {
   node::Worker& loader_;
   FrameAudits audits_;
   Admission admission_;
+  bool has_taken_timely_frame_ = false;
   FormerRouteReader former_routes_;
 
   std::vector<Frame> frames_;  // Reused for each parcel.
