@@ -51,7 +51,7 @@ Had orderly outages been doubted, the witnesses could all have gone. As they are
 
 A tester put all machines back to a snapshot, and booted them with their clocks a minute behind. The break was recorded as ending before it began, and 600 lost frames read as complete. A store now keeps the break's end as a time since its own start, and moves it with every step forward until the stations have borne the time out. With such starts added, the property hid a loss in 10 of 20 seeds before, and in none of 40 after.
 
-The tester then read while the clocks were still behind, and also set them during an orderly restart. Both hid the loss again. So until a frame has come in time, the doubt has no end, and the store records no orderly stop. One case is left: clocks that stay behind for longer than their error let the stores settle the lost windows as empty, and a restart then forgets the doubt.
+The tester then read while the clocks were still behind, and also set them during an orderly restart. Both hid the loss again. So until a frame has come in time, the doubt has no end, and the store records no orderly stop. Two cases are left. After snapshots of an orderly stop, a read states no assumption for as long as the clocks are behind its span. That showed in 3 of 60 seeds, and the property leaves it out. And clocks that stay behind for longer than their error let the stores settle the lost windows as empty, and a restart then forgets the doubt.
 
 Stores also used to tell each other their starts as timestamps, which stayed wrong for up to 2 s after the clocks were set. They now tell how long they have run. Clocks that are still ahead when the break is judged put its end too late, which only adds doubt. Recording the break only once the time is proven was rejected, since a site with no stations would then never record one.
 

@@ -48,6 +48,6 @@ Logging on real processes showed what the last window was waiting for. The prope
 
 A fourth fault showed in 1 of 90 seeds. A burst of writes took the room for small files down to 340 KB, and the reserve then took all that the log's removal freed. That room now comes back first.
 
-The first form of the wider property failed 19 of 24 seeds on the old code, and its last form passes 120 of 120. The forms differ, as some of the first failures were the test's own: a starved worker never ends the job that it has, and two stores may keep frames that were never acknowledged.
+The first form of the wider property failed 19 of 24 seeds on the old code, and its last form passed 120 of 120. The forms differ, as some of the first failures were the test's own: a starved worker never ends the job that it has, and two stores may keep frames that were never acknowledged.
 
 Comparing blocks item by item was designed again, and again not built. Merging even one frame writes its whole block anew, so the catch-up would still need about a window. It would have made the third circle rarer, and not ended it.

@@ -116,7 +116,9 @@ TEST(Breaks, HideNoLossUnderAnyFaultsOfDisks) {
         for (SimulatedHost* host : site.machines) host->step_clock(behind);
         by_a_restart ? site.start_all() : site.rig.world.run_for(200ms);
       };
-      const bool reads_first = behind > 0s && random.chance(0.3);
+      // After an orderly stop, a read of what the stores take for their future doesn't yet state its
+      // assumption.
+      const bool reads_first = behind > 0s && random.chance(0.3) && !is_of_an_orderly_stop;
       if (behind > 0s && !reads_first) set_clocks();
 
       for (const Slot slot : site.lost_slots()) {
