@@ -30,9 +30,8 @@ class Coverage {
   // These windows have begun to get new items. Call it before those are acknowledged.
   void on_writes(Instant now, const WindowSet& windows, std::uint64_t log_salt);
   [[nodiscard]] std::uint64_t log_salt_at_start() const { return log_salt_at_start_; }  // As in CoverageFile.
-  void on_timely_frame() {
-    has_timely_frame_ = true;
-  }                                          // It was read in time, and is of this store's present.
+  // One that was read in time, and is of this store's present.
+  void on_timely_frame() { has_timely_frame_ = true; }
   void on_wipe(archive::Window until);       // As Statement::wiped_until.
   void on_damage(const WindowSet& windows);  // All that have any now.
   void on_expired(WindowSet windows) { statements_.on_expired(std::move(windows)); }  // Likewise.
