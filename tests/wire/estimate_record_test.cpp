@@ -40,7 +40,7 @@ void expect_covers(const BusState& kept, const BusState& exact) {
 TEST(CompactRecord, KeepsASectionsVoltageWellEnoughForTheShortestBranch) {
   const estimation::State state = testing::made_up_state(*sample_model(), 1);
   EstimateRecord label;
-  for (const BusState& bus : state.buses) label.switched.sections.push_back(BusSection::of(1, 1, bus));
+  for (const BusState& bus : state.buses) label.switched.sections.push_back(BusSection::of(2, 1, bus));
   Team alone(1);
   const Bytes bytes =
       EstimateEncoder(sample_model()).encode(label, state, alone, [] { return Frequencies{}; });
