@@ -9,7 +9,7 @@ We printed each miss with its findings, and with the chi-square that the error a
 | Class | Example | Change |
 |---|---|---|
 | Nothing checks the voltage. | It is behind a tap changer, and reads 10% low. Its bus and those that it shows were wrong. | It is *lone*, and no reference. Its own move then widens its sigma. |
-| Its one line took the blame. | A wrong voltage at the end of a single line spoils the views from both ends, as a wrong impedance does. The bus stayed `anchored`, up to 2 pu off. | The voltage is flagged too, unless the current has vanished or swollen, or the bus is seen to have split. |
+| Its one line took the blame. | A wrong voltage at the end of a single line spoils the views from both ends, as a wrong impedance does. The bus stayed `anchored`, up to 2 pu off. | The voltage is flagged too, if an ordinary current is read at both ends and the bus is not seen to have split. |
 | It was contested, with a tight bound. | Its opponents were all out, so the full solve only repeated it, and the quarrel seemed to be nothing. | A solve that rests on flagged rows gauges no quarrel. |
 | The quarrel showed only at the next bus. | A reversed voltage was 2.09 pu off, with a bound of 2.06. | Such a quarrel grows by a fifth, for the branch's ratio. |
 | Two stations bend together, and one other is accused. | The `checked` cap of 0.004 pu held, as it took two accused to lift it. | One lifts it. |
@@ -18,10 +18,10 @@ We printed each miss with its findings, and with the chi-square that the error a
 
 | Errors at signed stations, on six grids | Events | Wrong values before | After | Outside a bound before | After |
 |---|---|---|---|---|---|
-| Sensors, seeds from 5000 | 14,552 | 3,657 | 0 | 2,923 | 2,240 |
-| Clocks, seeds from 5000 | 2,472 | 506 | 0 | 503 | 496 |
-| Sensors, fresh seeds from 7000 | 14,520 | | 0 | | 2,164 |
-| Clocks, fresh seeds from 7000 | 2,472 | | 33, in 3 events | | 508 |
+| Sensors, seeds from 5000 | 14,552 | 3,657 | 0 | 2,923 | 2,361 |
+| Clocks, seeds from 5000 | 2,472 | 506 | 0 | 503 | 497 |
+| Sensors, fresh seeds from 7000 | 14,520 | | 0 | | 2,325 |
+| Clocks, fresh seeds from 7000 | 2,472 | | 33, in 3 events | | 509 |
 
 The seeds from 5000 led to the last two changes, so only those from 7000 are a fair test. The command is `event_sweep sensor clock --signed`, on generated grids of 100 and 400 buses, case57, case118, case300 and ACTIVSg2000.
 
@@ -56,3 +56,4 @@ case118 pays most, as only 6% of its buses are anchored. Over its 300 storms the
 | A lone reference whenever one station is accused | The faulty sensor gets its opponent accused, and so becomes the reference. |
 | Lift the `checked` cap for any move over 0.02 pu | Bends with nobody accused left 315 wrong values in place of 961. But after a generator's trip, 55% of case118's sigmas were wide in place of 43%. |
 | Flag lone voltages beside any branch in doubt | A bus split doubts all its branches, and cost every voltage behind them its anchor. |
+| Flag them beside a line that only one end meters | A short circuit on the line to a plant can read like an ordinary flow there, and a sound bus lost its anchor. Dropping this let about 6% more values leave their bounds. |

@@ -54,6 +54,12 @@ void flag_lone_suspects(const Layout& layout, std::span<const Complex> values_pu
            (size_of(values_pu[current]) > 2 * usual_pu + fault_current_min_pu ||
             flow_at(layout, selection, values_pu, current) != Flow::flowing);
   };
+  // From one end a short circuit can read like an ordinary flow, and a voltage sensor is right through that.
+  const auto passes_through = [&](ChannelIndex current) {
+    const ChannelIndex opposite = layout.meters[current].opposite;
+    return opposite >= 0 && selection.was_delivered(current) && selection.was_delivered(opposite) &&
+           size_of(values_pu[current] + values_pu[opposite]) < fault_current_min_pu;
+  };
   const auto is_seen_split = [&](BusIndex bus) {
     return std::ranges::any_of(layout.viewers_of[bus], [&](ChannelIndex viewer) {
       return selection.standing(viewer) != Standing::used &&
@@ -65,7 +71,8 @@ void flag_lone_suspects(const Layout& layout, std::span<const Complex> values_pu
     const auto currents = layout.currents_on[branch];
     const BranchModel& model = layout.branches[branch];
     if (selection.branch(branch) == BranchState::in_doubt && std::ranges::none_of(currents, is_unusual) &&
-        !is_seen_split(model.from) && !is_seen_split(model.to))
+        std::ranges::any_of(currents, passes_through) && !is_seen_split(model.from) &&
+        !is_seen_split(model.to))
       blamed.insert(blamed.end(), currents.begin(), currents.end());
   });
   for (const ChannelIndex channel : layout.signed_channels) {
