@@ -50,4 +50,6 @@ A fourth fault showed in 1 of 90 seeds. A burst of writes took the room for smal
 
 The first form of the wider property failed 19 of 24 seeds on the old code, and its last form passed 120 of 120. The forms differ, as some of the first failures were the test's own: a starved worker never ends the job that it has, and two stores may keep frames that were never acknowledged.
 
+The wider form is `FullDisks.DeleteEitherKindOnceItsTimeIsShortenedAndKeepAllOfTheOther`. It first replaced the old one, but a review found it looser: it waits longer, and asks for new writes only when both kinds go. So the old one stays beside it, and `FullDisks.TakeWritesAgainOnceOneKindsTimeIsShortened` asks for them when one kind goes.
+
 Comparing blocks item by item was designed again, and again not built. Merging even one frame writes its whole block anew, so the catch-up would still need about a window. It would have made the third circle rarer, and not ended it.

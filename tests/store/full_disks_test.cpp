@@ -16,6 +16,72 @@ void let_others_fill(SimulatedHost* store) {
   disk.capacity_bytes = *disk.capacity_bytes - disk.free_bytes();
 }
 
+// Each store gets about a megabyte a window.
+void send_large_frames(Rig& rig, Duration span) {
+  for (const Instant end = rig.world.now() + span; rig.world.now() < end; rig.world.run_for(100ms)) {
+    for (StationId id = 3; id < Rig::station_count; ++id) {
+      SampleFrame frame = rig.station(id).frame(rig.slot_now());
+      while (frame.frame.size() < 6000) Writer(frame.frame)(rig.world.random().below(UINT64_MAX));
+      rig.offer(0, frame);
+    }
+  }
+}
+
+void expect_all_that_was_saved(Rig& rig) {
+  const std::set<Rig::Identity> saved = rig.saved();
+  EXPECT_TRUE(std::ranges::includes(rig.read_all().frames, saved));
+}
+
+void fill_and_shorten(std::uint64_t seed) {
+  Rig rig(seed, sample_site(Rig::station_count), Rig::Summarizing::running);
+  world::Random& random = rig.world.random();
+  for (SimulatedHost* store : rig.stores) store->disk().capacity_bytes = 28 << 20;
+  send_large_frames(rig, random.between(100s, 150s));
+  for (SimulatedHost* store : rig.stores) {
+    EXPECT_GT(store->disk().free_bytes(), 1U << 20) << "no room is left for a site change";
+  }
+  // On a machine with no idle time, the summaries may be far behind.
+  const bool is_machine_busy = random.chance(0.5);
+  for (int round = 0; round < 4; ++round) {
+    const double share_filled = random.pick<double>({0.5, 1}),
+                 share_restarted = random.pick<double>({0, 0.4, 1});
+    for (SimulatedHost* store : rig.stores) {
+      if (random.chance(share_filled)) let_others_fill(store);
+    }
+    send_large_frames(rig, random.between(100ms, 8s));
+    for (SimulatedHost* store : rig.stores) {
+      if (!random.chance(share_restarted)) continue;
+      random.chance(0.5) ? store->shut_down() : store->cut_power();
+      if (random.chance(0.5)) let_others_fill(store);
+      store->start();
+    }
+    rig.world.run_for(random.between(1s, 20s));
+    expect_all_that_was_saved(rig);
+  }
+  std::ranges::for_each(rig.stores, let_others_fill);
+  rig.change_site([&](site::Site& site) {
+    site.settings.retention = 20s;
+    if (random.chance(0.7)) site.settings.summary_retention = 0s;
+  });
+  for (SimulatedHost* store : rig.stores) {
+    if (!is_machine_busy || !rig.site->settings.summary_retention) continue;
+    store->shut_down();
+    store->starved_worker = "summaries";
+    store->start();
+  }
+  for (int second = 0; second < 60; ++second, rig.flow(1s, 60)) renew_accounts(rig);
+  EXPECT_TRUE(rig.wait_for("accepting") && rig.wait_for("caught_up") && rig.wait_for("three_copies"))
+      << rig.describe_stores();
+  EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now() + 1)), Outcome::saved);
+}
+
+TEST(FullDisks, RecoverOnceRetentionIsShortenedAndDropNothingUntilThen) {
+  for (std::uint64_t seed = 1; seed <= seed_count(2); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    fill_and_shorten(seed);
+  }
+}
+
 // Each store gets about a megabyte a window. Estimators name what they have yet to save, as real ones do.
 class FillingSite {
  public:
@@ -151,7 +217,7 @@ void restart_all(Rig& rig, bool has_idle_time) {
   }
 }
 
-void fill_and_shorten(std::uint64_t seed) {
+void fill_with_both_kinds_and_shorten(std::uint64_t seed) {
   FillingSite site(seed);
   Rig& rig = site.rig;
   // No summary is then made before room depends on it.
@@ -187,10 +253,45 @@ void fill_and_shorten(std::uint64_t seed) {
   EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now() + 1)), Outcome::saved);
 }
 
-TEST(FullDisks, RecoverOnceRetentionIsShortenedAndDropNothingUntilThen) {
+TEST(FullDisks, DeleteEitherKindOnceItsTimeIsShortenedAndKeepAllOfTheOther) {
   for (std::uint64_t seed = 1; seed <= seed_count(3); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    fill_and_shorten(seed);
+    fill_with_both_kinds_and_shorten(seed);
+  }
+}
+
+// The writers pause soon after the stores have filled, so what waits takes less room than either kind frees.
+void fill_and_shorten_one_kind(std::uint64_t seed, store::Kind goes) {
+  FillingSite site(seed);
+  Rig& rig = site.rig;
+  const auto accepts = [](const SimulatedHost* store) { return Rig::status(store)["accepting"] == true; };
+  for (SimulatedHost* store : rig.stores) store->disk().capacity_bytes = 28 << 20;
+  for (int second = 0; second < 300 && std::ranges::count_if(rig.stores, accepts) >= 3; ++second)
+    site.send_for(1s);
+  std::ranges::for_each(rig.stores, let_others_fill);
+  site.send_for(3s);
+  const archive::Ticket waiting = rig.offer(0, rig.station(3).frame(rig.slot_now() + 1));
+  site.run_for(20s);
+  ASSERT_NE(rig.offered[waiting].outcome, Outcome::saved);
+
+  const bool frames_go = goes == store::Kind::frames;
+  rig.change_site([&](site::Site& changed) {
+    changed.settings.retention = frames_go ? 20s : 0s;
+    changed.settings.estimate_retention = frames_go ? 0s : 20s;
+  });
+  for (int second = 0; second < 60; ++second, site.run_for(500ms)) rig.flow(500ms, 60);
+  EXPECT_TRUE(rig.wait_for("accepting") && rig.wait_for("caught_up") && rig.wait_for("three_copies"))
+      << rig.describe_stores();
+  EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now() + 1)), Outcome::saved);
+  site.expect_all_that_was_saved(frames_go ? store::Kind::estimates : store::Kind::frames);
+}
+
+TEST(FullDisks, TakeWritesAgainOnceOneKindsTimeIsShortened) {
+  for (std::uint64_t seed = 1; seed <= seed_count(1); ++seed) {
+    for (const store::Kind goes : store::kinds) {
+      SCOPED_TRACE(fmt::format("seed {}, {} go", seed, goes == store::Kind::frames ? "frames" : "estimates"));
+      fill_and_shorten_one_kind(seed, goes);
+    }
   }
 }
 
