@@ -58,3 +58,5 @@ The first measurement was then repeated with 569695d8, on a machine that was slo
 | 13, now | 62 | 91 | 0; 0 | 9.6 | 1,049 | 0 |
 
 So the slow state is gone, but a storm that release 0.5 keeps up with is still about 5 ms slower, and has a longer tail. One run of 10 s in calm, before the trials were changed, had a median of 36.5 ms and a p99.9 of 48, with no skip.
+
+Three more storms of 45 s were to trace that tail, but their host took 4 to 9 of the 32 cores. They skipped 43 to 88% of their timestamps, as release 0.5 did on such a host, and two were void for late stations. So the tail is unexplained, and a machine that slow still doesn't keep up.
