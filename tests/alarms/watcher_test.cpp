@@ -235,6 +235,22 @@ TEST(Watchers, AnOpenAlarmOutlastsAllTheStoresDisks) {
       1);
 }
 
+TEST(Watchers, AnAlarmStaysEndedThoughAllStoresGoBackToOldDisks) {
+  WatchRig watch(1, 40s, sag_between(5, 15), low_limits);
+  watch.run_to(10);
+  std::vector<decltype(watch.rig.stores[0]->disk().image())> images;
+  images.reserve(watch.rig.stores.size());
+  for (SimulatedHost* store : watch.rig.stores) images.push_back(store->disk().image());
+  watch.run_to(20);
+  for (std::size_t at = 0; at < images.size(); ++at) {
+    watch.rig.stores[at]->cut_power();
+    watch.rig.stores[at]->disk().restore(images[at]);
+  }
+  for (SimulatedHost* store : watch.rig.stores) store->start();
+  watch.run_to(42);
+  watch.expect_one_unbroken_run();
+}
+
 TEST(Watchers, DarkBusesAreDeclared) {
   WatchRig watch(1, 100s, [](Ring::Moment& moment) {
     if (moment.time_s > 5 && moment.time_s < 5.6) moment.statuses[2] = estimation::BusStatus::unobservable;

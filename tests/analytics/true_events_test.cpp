@@ -55,6 +55,9 @@ bool is_true(const Event& event, const Truth& truth) {
                           (event.caveats.began_earliest.value_or(happens) < happens && happens < event.began);
   if (event.kind == Kind::disturbance) return is_in_time || is_at(event.began, DrawnGrid::undone_s);
   if (event.kind == Kind::line_trip && event.buses == truth.tripped) return is_in_time;
+  if (truth.kind == Kind::line_trip && event.text.find("or else an unseen branch") != std::string::npos)
+    return (is_in_time || is_at(event.began, DrawnGrid::undone_s)) &&
+           std::ranges::includes(event.buses, truth.buses);
   return is_in_time && event.kind == truth.kind && std::ranges::includes(event.buses, truth.buses) &&
          !(std::abs(event.mw - truth.mw) > event.addenda.mw_error);
 }

@@ -92,6 +92,15 @@ void Watcher::on_link_down(NodeId store) {
 }
 
 void Watcher::on_message(NodeId store, ByteView message) {
+  // Stores on old disks may all lack an event's end, which nothing else would write again.
+  if (kind_of(message) == logbook::Page::kind) {
+    std::vector<Entry> ends;
+    for (const Entry& theirs : decode<logbook::Page>(message).entries) {
+      const Entry* own = client_.book().find(theirs.key());
+      if (own != nullptr && own->is_final && !theirs.is_final) ends.push_back(*own);
+    }
+    if (!ends.empty()) client_.put_all(std::move(ends));
+  }
   client_.on_message(store, message);
   ballot_.on_message(store, message);
 }

@@ -215,6 +215,10 @@ bool shows_a_loss(const FlowChanges& changes, const InjectionStep& found, BusInd
     });
   };
   if (found.place.size() > 1 && has_in_it(branch_flag::closed)) return false;  // It turns its ends too.
+  // A machine there can answer a switching with just what a load drew.
+  if (found.step.size > 0 && has_a_machine(changes.equipment(), found.place) &&
+      has_in_it(branch_flag::doubted))
+    return false;
   if (const float own = turn_at(bus); !std::isnan(own)) return own > turn_least_rad;
   if (has_in_it(branch_flag::doubted) || has_in_it(branch_flag::closed)) return false;
   float least = NAN, most = NAN;
@@ -287,16 +291,33 @@ FlowChanges::Witnesses witnesses_of_loss(const FlowChanges& changes, const Injec
   return witnesses;
 }
 
-void describe_loss(Event& event) {
-  const bool is_generation = event.kind == Kind::generation_loss;
-  event.text =
-      fmt::format("{:.0f} MW of {} was lost {} bus {}.", event.mw, is_generation ? "generation" : "load",
-                  event.buses.size() > 2 ? "at or near" : "at", *event.bus);
+// From outside a place, the switching of a branch in it looks like a loss, if a machine in it gives way.
+bool may_hide_a_switching(const FlowChanges& changes, const std::vector<BusIndex>& place) {
+  const Equipment& equipment = changes.equipment();
+  return has_a_machine(equipment, place) && std::ranges::any_of(place, [&](BusIndex bus) {
+           return std::ranges::any_of(equipment.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
+             return end.end == grid::End::from && std::isnan(changes.at(end)) &&
+                    !changes.is_read(end.branch) && changes.is_in_a_mesh(end.branch);
+           });
+         });
+}
+
+void describe_loss(Event& event, bool may_be_switching) {
+  event.text = fmt::format("{:.0f} MW of {} was lost {} bus {}{}.", event.mw,
+                           event.kind == Kind::generation_loss ? "generation" : "load",
+                           event.buses.size() > 2 ? "at or near" : "at", *event.bus,
+                           may_be_switching ? ", or else an unseen branch near it was switched" : "");
   if (!std::isnan(event.addenda.mw_error))
     event.text += fmt::format(" That may be {:.0f} MW off.", event.addenda.mw_error);
-  if (!std::isnan(event.hz))
-    event.text +=
-        fmt::format(" The {} frequency was {:.3f} Hz.", is_generation ? "lowest" : "highest", event.hz);
+}
+
+// In place of what the text said of it.
+void describe_frequency(Event& event) {
+  if (std::isnan(event.hz)) return;
+  const std::string lead =
+      event.kind == Kind::generation_loss ? " The lowest frequency" : " The highest frequency";
+  event.text =
+      fmt::format("{}{} was {:.3f} Hz.", event.text.substr(0, event.text.find(lead)), lead, event.hz);
 }
 
 }  // namespace
@@ -348,7 +369,7 @@ void LossDetector::search(const History& history, const FlowChanges& changes, do
         .buses = buses,
         .addenda = {.mw_error = error_of(changes, found, *loss) * base_mva},
         .caveats = {.began_earliest = gap_between(found.step.onset[-1], *found.step.onset)}};
-    describe_loss(event);
+    describe_loss(event, may_hide_a_switching(changes, found.place));
     // A large oscillation can have edges as sharp as a loss's. So a step back to a recent level has to last.
     const float before_pu = median(rough_injection(equipment, buses, changes.window().before));
     const Ticks earlier = history.aged(recurs_within_ticks, 2 * StepWindow::middle_age);
@@ -385,7 +406,7 @@ void LossDetector::follow_frequency(const History& history, Bulletin& bulletin) 
     if (now - event.began >= nadir_within) event.ended = std::min(now, event.began + nadir_within + 1s);
     if (!event.ended && now - event.updated < 1s) continue;
     const std::string told = event.text;
-    describe_loss(event);
+    describe_frequency(event);
     if (event.ended || event.id.empty() || event.text != told) bulletin.tell(event);
   }
   std::erase_if(open_, [](const Watched& one) { return one.event.ended.has_value(); });

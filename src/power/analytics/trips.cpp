@@ -61,7 +61,7 @@ bool may_read_no_flow(const FlowChanges& changes, BranchIndex index) {
 // frames that come, so each one that is lost draws it out.
 Duration time_heard(const Equipment& equipment, const Tick& tick, BranchIndex index) {
   const Duration tick_length = Duration(1s) / tick_rate.per_second;
-  if (tick.has(index, branch_flag::open)) return tick_length;
+  if (tick.has(index, branch_flag::open) || !equipment.has_meter[index]) return tick_length;
   const grid::Model& model = *equipment.model;
   std::optional<Duration> least;
   for (const grid::ChannelIndex channel : tick.doubted_though_heard) {
@@ -259,10 +259,13 @@ void TripDetector::search_doubted(const FlowChanges& changes, const SwitchingWor
                          .caveats = {.began_earliest = unseen_since({window.all.data(), &onset + 1}, index)}},
                         equipment.network.equipment ? "or a branch or bus coupler near it opened"
                                                     : "or a branch near it opened");
-    if (witnesses.any && !is_near_a_loss) {
+    // Any sudden change among buses that are thinly seen brings a passing doubt. Only one that lasts is a
+    // trip, unless the branch's ends were seen to part.
+    const bool is_likely = witnesses.any && !is_near_a_loss;
+    if (is_likely && has_parted(changes, index, onset)) {
       open_[name] = std::move(trip);
     } else if (!suspects_.contains(name) && !losses.has_found(onset.first, near) &&
-               may_read_no_flow(changes, index)) {
+               (is_likely || may_read_no_flow(changes, index))) {
       suspects_[name] = {std::move(trip), near};
     }
   }
