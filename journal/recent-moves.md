@@ -97,7 +97,7 @@ The sweep's nine faults a line gave one miss in 60,800 on fresh seeds. A harsher
 | Count its sag beyond 0.02 pu | Not built. A fault through 0.3 pu is as many sigmas off, and sags far less. |
 | **Add a third of its sag, at `unchecked` buses that nobody reads** | The three worst places fell from 6.7, 7.0 and 15.1 sigmas to 4.3, 3.3 and 2.2, over all resistances and positions. |
 
-On fresh seeds, 85,000 such faults then left one miss. It was an unread `anchored` bus, 0.012 pu off and inside its bound, whose reference the same fault had dragged. So those get the sag too, up to a fifth of their bound. On further seeds, 60,000 then left none but two of that resonance on case300.
+On fresh seeds, 85,000 such faults then left one miss. It was an unread `anchored` bus, 0.012 pu off and inside its bound, whose reference the same fault had dragged. So those get the sag too, up to a fifth of their bound. On further seeds, 60,000 then left none but two of that resonance on case300. There the bus's own sensor had read the truth and been excluded, so a `contested` bus's sigma and bound now reach such a reading.
 
 A reference's usual size now follows with its time constant of a minute from the second second on. As a plain mean of the first minute, it took up most of a sag within seconds of a start.
 
@@ -107,7 +107,7 @@ A test excused one seed in 40, in which an unsigned station returned frozen. Its
 
 Such a bus now takes its sigma from its loose bound for three looks, by when a frozen reading has been seen to repeat. One of the 300 seeds still fails, where the estimator starts after the return. That is a fault older than its history.
 
-Two cases are spared. At an estimator's first timestamp every bus is new. And a station on a slow link is only ever in corrections, which aren't remembered, so its buses would stay wide for ever.
+An estimator's first timestamp is spared, as every bus is then new. At first corrections were spared too, on the guess that nothing remembers them. But they have solvers of their own, which do. Such a solver takes over the first versions' history after a rest of 2 s, and that lacks a station on a slow link. So the exception left its first correction uncovered, and went.
 
 ## What those two cost
 

@@ -111,8 +111,8 @@ class Sweep {
     return values_pu;
   }
 
-  // The score of the best test that there is: one that knows what the fault adds to the residuals, and looks
-  // for just that in these very readings. It is the square of a number of sigmas.
+  // The score of the best test of one timestamp: one that knows what the fault adds to the residuals, and
+  // looks for just that in these very readings. It is the square of a number of sigmas.
   double trace_of_fault(std::span<const Complex> read_pu) {
     const Selection everything(layout_);
     Weights weights(layout_, {.flow = EstimatorOptions{}.model_error});

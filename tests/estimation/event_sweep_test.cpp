@@ -59,6 +59,28 @@ TEST(EventSweepsAtSignedStations, BreakNoBoundByBlamingALineForALoneVoltage) {
   EXPECT_EQ(score.misses, std::vector<std::string>{});
 }
 
+// A series capacitor can resonate with a short circuit, and take a bus to twice what any other is assumed to
+// have.
+TEST(ContestedBus, CoversItsOwnSensorThoughThatReadsMoreThanAnyBusShouldHave) {
+  for (const double reading_pu : {-2.9, -3.5}) {
+    testing::Sketch sketch({1, 1});
+    const grid::BranchIndex line = sketch.line(0, 1);
+    sketch.station(grid::Signing::ed25519);
+    sketch.voltage(0);
+    sketch.current(0, line);
+    sketch.station();
+    sketch.voltage(1);
+    const grid::ModelPtr model = testing::without_limits(sketch.draft);
+    Readings readings = sketch.read(*model);
+    readings.values_pu.back() = reading_pu;
+    const BusState bus = StateEstimator(model, testing::steady).estimate(readings).buses[1];
+    ASSERT_EQ(bus.status, BusStatus::contested) << reading_pu;
+    const double error_pu = std::abs(bus.voltage_pu - reading_pu);
+    EXPECT_LT(error_pu, 6 * bus.sigma_pu);
+    EXPECT_LE(error_pu, std::fmin(bus.bound_pu, bus.loose_bound_pu));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, EventSweeps,
                          ::testing::Values(Trouble::trip, Trouble::tap, Trouble::short_circuit,
                                            Trouble::sensor, Trouble::clock),

@@ -66,6 +66,22 @@ TEST_F(RecentMove, CannotVouchForABusThatIsFirstSeenLaterUntilItHasBeenWatched) 
   EXPECT_LT(watch(estimator, 1, 0).sigma_pu, 0.003);
 }
 
+// Corrections have a solver of their own. It takes over the first versions' history only when it has rested.
+TEST_F(RecentMove, IsCoveredForAStationThatIsOnlyInCorrections) {
+  StateEstimator first_versions(model_, testing::steady), corrections(model_, testing::steady);
+  const auto correct = [&](double error_rad) {
+    Readings in_time = sketch_.read(*model_, time_ + 1100ms);
+    in_time.stations[1] = {};
+    first_versions.estimate(in_time);
+    corrections.adopt_steps(first_versions.learnt_steps(), Instant{time_ + 1s});
+    return watch(corrections, 1, error_rad).sigma_pu;
+  };
+  EXPECT_GT(correct(0), 0.1);
+  for (int second = 0; second < 5; ++second) correct(0);
+  EXPECT_LT(correct(0), 0.003);
+  EXPECT_NEAR(correct(0.1), 0.05, 0.002);
+}
+
 // Two stations show the last bus, so no one of them could move it. Short circuits on their lines can, as when
 // both are on one tower, and the stations then agree on a voltage that the bus doesn't have.
 TEST(RecentMoveOfACheckedBus, IsCoveredInFullAtOnceUnlessItsVoltageIsRead) {

@@ -236,7 +236,7 @@ void Check::complete(State& state) {
 
   widen_bounds_on_frozen(layout_, selection_, state.buses);
   hidden_splits_.claim_less(state.buses);
-  bus_states_.widen_doubtful_sigmas(state.buses);
+  bus_states_.widen_doubtful_sigmas(selection_, intake_.values_pu(), state.buses);
   // These go by the final sigmas.
   Flags blameless = widened_without_blame(quarrels_, state.buses);
   bus_states_.crowds().for_each_least_sigma([&](BusIndex bus, double) { blameless[bus] = 0; });

@@ -374,7 +374,25 @@ void BusStates::widen_untied(const solver::Problem& problem, const solver::Solut
   });
 }
 
-void BusStates::widen_doubtful_sigmas(std::span<BusState> states) const {
+// Bounds take no voltage to be over voltage_max_pu. If the bus's own sensor says otherwise, it may be right.
+double BusStates::overvoltage_miss_pu(BusIndex bus, Complex value_pu, const Selection& selection,
+                                      std::span<const Complex> delivered_pu) const {
+  constexpr double miss_max_pu = 30;  // No record holds a larger voltage.
+  double miss_pu = 0;
+  for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
+    if (layout_.meters[viewer].is_current()) break;
+    const bool was_read =
+        selection.was_delivered(viewer) || selection.reason(viewer) == Reason::implausible_value;
+    if (!was_read || !(std::norm(delivered_pu[viewer]) > square(voltage_max_pu))) continue;
+    const double noise_pu =
+        alarm_sigmas * std::sqrt(layout_.meters[viewer].variance_of(delivered_pu[viewer]));
+    miss_pu = std::max(miss_pu, std::fmin(size_of(delivered_pu[viewer] - value_pu) + noise_pu, miss_max_pu));
+  }
+  return miss_pu;
+}
+
+void BusStates::widen_doubtful_sigmas(const Selection& selection, std::span<const Complex> delivered_pu,
+                                      std::span<BusState> states) const {
   const auto widen = [](BusState& state, double most_pu) {
     // One of the bounds is NaN, or both.
     const double error_pu =
@@ -384,8 +402,14 @@ void BusStates::widen_doubtful_sigmas(std::span<BusState> states) const {
   crowds_.for_each_least_sigma([&](BusIndex bus, double sigma_pu) {
     if (states[bus].status == BusStatus::unchecked) widen(states[bus], sigma_pu);
   });
-  for (BusState& state : states) {
-    if (state.status == BusStatus::contested) widen(state, solver::absent);
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    BusState& state = states[bus];
+    if (state.status != BusStatus::contested) continue;
+    widen(state, solver::absent);
+    const double miss_pu = overvoltage_miss_pu(bus, state.voltage_pu, selection, delivered_pu);
+    state.sigma_pu = std::max(state.sigma_pu, miss_pu / alarm_sigmas);
+    double& bound_pu = std::isnan(state.bound_pu) ? state.loose_bound_pu : state.bound_pu;
+    bound_pu = std::max(bound_pu, miss_pu);
   }
 }
 

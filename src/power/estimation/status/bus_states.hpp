@@ -41,7 +41,8 @@ class BusStates {
                     std::span<BusState> states, Team& team) const;
   // Then this. A bus that is contested, or that only accused
   // stations see, may rest on false readings, so its sigma comes from its bound.
-  void widen_doubtful_sigmas(std::span<BusState> states) const;
+  void widen_doubtful_sigmas(const Selection& selection, std::span<const Complex> delivered_pu,
+                             std::span<BusState> states) const;
   [[nodiscard]] const Crowds& crowds() const { return crowds_; }
 
  private:
@@ -50,6 +51,8 @@ class BusStates {
   void mark_dead(const Evidence& evidence, const Selection& selection);
   void widen_contested(const Evidence& evidence, const Selection& selection,
                        std::vector<BusState>& states) const;
+  [[nodiscard]] double overvoltage_miss_pu(BusIndex bus, Complex value_pu, const Selection& selection,
+                                           std::span<const Complex> delivered_pu) const;
   [[nodiscard]] BusState state_of(const Evidence& evidence, BusIndex bus) const;
   [[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
 

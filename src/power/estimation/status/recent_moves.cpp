@@ -171,15 +171,12 @@ void RecentMoves::find_frames(const Selection& selection, std::span<const BusSta
 }
 
 // Time can't check a value that has no past to go by, or only a far vaguer one. That holds for all at a
-// solver's first timestamp, and for a slow link's buses in every correction, and nothing would then be left
-// to use.
-bool RecentMoves::is_too_new(BusIndex bus, Instant time) const {
+// solver's first timestamp, and nothing would then be left to use.
+bool RecentMoves::is_too_new(BusIndex bus) const {
   const Usual& usual = usual_[bus];
   // While others lie, a value that jumps about takes a few timestamps to show that.
   if (accused_ > 1 && usual.watched_s < first_look_s) return true;
-  if (usual.sharp_looks == first_looks || last_ == Instant::min() ||
-      (time <= last_ && usual.sharp_looks == 0))
-    return false;
+  if (usual.sharp_looks == first_looks || last_ == Instant::min()) return false;
   return is_sharp(bus) || usual.watched_s == 0;
 }
 
@@ -198,7 +195,7 @@ void RecentMoves::widen(Instant time, const Selection& selection, const solver::
     if (!widens_ || !may_cover_a_move(state.status)) continue;
     const Usual& usual = usual_[bus];
     const bool is_unchecked = state.status == BusStatus::unchecked;
-    if (is_unchecked && is_too_new(bus, time)) {
+    if (is_unchecked && is_too_new(bus)) {
       const double error_pu = std::fmin(state.loose_bound_pu, furthest_from(state.voltage_pu));
       state.sigma_pu = std::max(state.sigma_pu, error_pu / alarm_sigmas);
     }

@@ -52,7 +52,7 @@ class RecentMoves {
   [[nodiscard]] bool has_history(BusIndex bus, const BusState& state) const;
   [[nodiscard]] bool is_reference(BusIndex bus, const BusState& state, BusStatus status) const;
   [[nodiscard]] bool may_lead(BusIndex bus, const Selection& selection) const;
-  [[nodiscard]] bool is_too_new(BusIndex bus, Instant time) const;
+  [[nodiscard]] bool is_too_new(BusIndex bus) const;
   [[nodiscard]] bool is_sharp(BusIndex bus) const;
   [[nodiscard]] float move_of(BusIndex bus, const BusState& state, Phasor factor) const;
   [[nodiscard]] float gap_s_before(Instant time) const;
