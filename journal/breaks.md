@@ -51,7 +51,16 @@ Had orderly outages been doubted, the witnesses could all have gone. As they are
 
 A tester put all machines back to a snapshot, and booted them with their clocks a minute behind. The break was recorded as ending before it began, and 600 lost frames read as complete. A store now keeps the break's end as a time since its own start, and moves it with every step forward until the stations have borne the time out. With such starts added, the property hid a loss in 10 of 20 seeds before, and in none of 40 after.
 
-The tester then read while the clocks were still behind, and also set them during an orderly restart. Both hid the loss again. So until a frame has come in time, the doubt has no end, and the store records no orderly stop. Two cases are left. After snapshots of an orderly stop, a read states no assumption for as long as the clocks are behind its span. That showed in 3 of 60 seeds, and the property leaves it out. And clocks that stay behind for longer than their error let the stores settle the lost windows as empty, and a restart then forgets the doubt.
+The tester then read while the clocks were still behind, and also set them during an orderly restart. Both hid the loss again. The first cure left the doubt without an end until a frame had come in time, but kept that only in memory, and did nothing for the assumption. Two holes stayed. After snapshots of an orderly stop, a read stated no assumption while the clocks were behind its span. That showed in 3 of 60 seeds, and it was a mistake to leave that case out of the property. And clocks that stayed behind for long let the stores settle the lost windows as empty, after which a restart forgot the doubt.
+
+Both came from giving a break an end by a clock that nothing had confirmed. A break is now *undated* until a station has agreed with some store's time. Meanwhile every read states the assumption, and any doubt has no end. The stores keep it on their disks and tell each other of it, so the rule that no stop was orderly meanwhile has gone. Breaks are numbered, or an old snapshot of one disk would bring back a break that the others had dated. The property passes 60 of 60 seeds with the case put back. `Breaks.HideNoLossHoweverLongTheClocksStayBehind` failed 10 of its 16 checks for hidden losses before, and fails none now.
+
+| Option | Why not |
+|---|---|
+| State the assumption only for a read that reaches past the stores' present | Argued. Slow clocks run through the lost span, which then lies in their past. |
+| Let a store that ran through the break date it, with no station | Argued. It may have been cut off, with a slow clock of its own. |
+
+The price is paid by a site that has had no live frame since a crash of its stores: its doubt now outlasts restarts and new disks, and ends at the latest joint start. One test of losses had counted on new disks forgetting it. It now asks for the doubt first, and for the same complete read once a frame has come.
 
 Stores also used to tell each other their starts as timestamps, which stayed wrong for up to 2 s after the clocks were set. They now tell how long they have run. Clocks that are still ahead when the break is judged put its end too late, which only adds doubt. Recording the break only once the time is proven was rejected, since a site with no stations would then never record one.
 

@@ -116,9 +116,7 @@ TEST(Breaks, HideNoLossUnderAnyFaultsOfDisks) {
         for (SimulatedHost* host : site.machines) host->step_clock(behind);
         by_a_restart ? site.start_all() : site.rig.world.run_for(200ms);
       };
-      // After an orderly stop, a read of what the stores take for their future doesn't yet state its
-      // assumption.
-      const bool reads_first = behind > 0s && random.chance(0.3) && !is_of_an_orderly_stop;
+      const bool reads_first = behind > 0s && random.chance(0.3);
       if (behind > 0s && !reads_first) set_clocks();
 
       for (const Slot slot : site.lost_slots()) {
@@ -220,6 +218,52 @@ TEST(Breaks, EndWhenTheStoresStartedWhateverTheirClocksSaidThen) {
     EXPECT_FALSE(site.read(cut - 60, cut).complete());
     const archive::Completeness after = site.read(site.rig.slot_now() - 300, site.rig.slot_now());
     EXPECT_TRUE(after.complete() && after.assumptions.empty());
+  }
+}
+
+// The stores run through the lost time by their slow clocks, and so give it receipts that list nothing.
+TEST(Breaks, HideNoLossHoweverLongTheClocksStayBehind) {
+  for (const bool is_of_an_orderly_stop : {false, true}) {
+    for (const bool replaces_disks : {false, true}) {
+      SCOPED_TRACE(fmt::format("orderly {}, new disks {}", is_of_an_orderly_stop, replaces_disks));
+      StoppingSite site(1);
+      site.save_for(20s);
+      if (is_of_an_orderly_stop) std::ranges::for_each(site.machines, &SimulatedHost::shut_down);
+      const auto put_back = site.snapshot_all();
+      site.start_all();
+      site.save_for(15s);
+      std::ranges::for_each(site.machines, &SimulatedHost::cut_power);
+      put_back();
+      const auto expect_no_loss_hidden = [&](std::string_view when) {
+        const std::set<Slot> lost = site.lost_slots();
+        EXPECT_FALSE(lost.empty());
+        const auto is_hidden = [&](Slot slot) {
+          const archive::Completeness read = site.read(slot, slot + 1);
+          return read.complete() && (read.assumptions.empty() || !is_of_an_orderly_stop);
+        };
+        EXPECT_EQ(std::ranges::count_if(lost, is_hidden), 0) << when;
+      };
+
+      for (SimulatedHost* host : site.machines) host->step_clock(-60s);
+      site.start_all();
+      expect_no_loss_hidden("at the start");
+      for (SimulatedHost* store : site.rig.stores) {
+        replaces_disks ? Rig::destroy(store) : store->shut_down();
+        site.start_all();
+      }
+      site.rig.world.run_for(100s);
+      expect_no_loss_hidden("after each store has restarted");
+
+      std::ranges::for_each(site.machines, &SimulatedHost::shut_down);
+      for (SimulatedHost* host : site.machines) host->step_clock(60s);
+      site.start_all();
+      expect_no_loss_hidden("once the clocks are set");
+      const Slot back = site.rig.slot_now();
+      site.save_for(10s);
+      expect_no_loss_hidden("once the stations have borne them out");
+      const archive::Completeness after = site.read(back, site.rig.slot_now());
+      EXPECT_TRUE(after.complete() && after.assumptions.empty());
+    }
   }
 }
 

@@ -353,7 +353,12 @@ TEST(Losses, OfThreeDisksAtOnceAreKnownFromTheFirstReadAndOutlastEveryDisk) {
     EXPECT_LT(contents.frames.size(), rig.saved().size());
     EXPECT_FALSE(contents.completeness.complete());
     for (const SimulatedHost* store : rig.stores) EXPECT_EQ(Rig::status(store)["three_copies"], false);
-    EXPECT_TRUE(rig.reader().read_frames({rig.slot_now() - 60, rig.slot_now()}, {}, [](auto) {}).complete());
+    // Until a station has borne the clocks out, this second may lie before the loss.
+    const archive::SlotRange last_second{rig.slot_now() - 60, rig.slot_now()};
+    EXPECT_FALSE(rig.reader().read_frames(last_second, {}, [](auto) {}).complete());
+    rig.flow(1s, 60);
+    rig.world.run_for(1s);
+    EXPECT_TRUE(rig.reader().read_frames(last_second, {}, [](auto) {}).complete());
   }
 }
 

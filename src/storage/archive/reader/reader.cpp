@@ -103,10 +103,11 @@ Block FetchedBlock::decode(const site::Site* site) const {
   return block;
 }
 
-std::string assumption_of_joint_start(Instant time) {
-  return fmt::format(
-      "no disks of the stores were put back to an earlier state before they started together at {}",
-      format_time(std::chrono::floor<std::chrono::seconds>(time)));
+std::string assumption_of_joint_start(SlotRate rate, Slot start) {
+  return "no disks of the stores were put back to an earlier state before they started together" +
+         (start >= undated
+              ? ", at a time that no station has confirmed yet"
+              : " at " + format_time(std::chrono::floor<std::chrono::seconds>(rate.time_of(start))));
 }
 
 Clocks Clocks::of_this_machine() { return {wall_clock, net::steady_clock}; }
@@ -247,8 +248,7 @@ class ArchiveReader::State {
     for (const auto& [store, receipts] : receipts_) start = std::max(start, receipts.unbroken_from);
     if (from >= start) return;
     on_assumption(
-        *completeness.assumptions.insert(assumption_of_joint_start(site_->settings.rate.time_of(start)))
-             .first);
+        *completeness.assumptions.insert(assumption_of_joint_start(site_->settings.rate, start)).first);
   }
 
   // Leaves in `stores` those that answered.

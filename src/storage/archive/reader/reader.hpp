@@ -44,7 +44,7 @@ struct Completeness {
 };
 
 // Of a read that begins before the stores' last joint start. No disk can show that it is the latest.
-std::string assumption_of_joint_start(Instant time);
+std::string assumption_of_joint_start(SlotRate rate, Slot start);
 
 // A blocking connection to one store. Both calls throw Error when it breaks or the store stays silent.
 class StoreLink {

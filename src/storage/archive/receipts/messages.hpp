@@ -29,6 +29,9 @@ struct ShardCoverage {
   MERIDIAN_FIELDS(is_judged, doubted, owed)
 };
 
+// In place of a break's end, while no station has borne the stores' time out. It lies after every slot.
+constexpr Slot undated = Slot{1} << 62;
+
 struct Receipts {
   static constexpr std::uint8_t kind = 0x53;
   std::uint64_t id = 0;

@@ -91,7 +91,7 @@ class FamilyRead {
     const Window run_max = std::max<Window>(summaries_per_request / subject_count_, 1) * request_.step;
     if (next_ < currency.unbroken_from) {
       completeness.assumptions.insert(
-          assumption_of_joint_start(reader_.site()->settings.rate.time_of(currency.unbroken_from)));
+          assumption_of_joint_start(reader_.site()->settings.rate, currency.unbroken_from));
     }
     std::vector<Run> runs;
     for (const auto& [page, verdict] : currency.pages) {

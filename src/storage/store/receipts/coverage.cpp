@@ -36,11 +36,12 @@ Coverage::Coverage(node::Host& host, const site::SitePtr& site, std::function<Wi
       worker_(host.make_worker("coverage", 1, node::Priority::normal)),
       statements_(site, host.self(), host.steady_time()),
       started_at_(host.steady_time()),
+      undated_ended_at_(started_at_),
       beat_at_(started_at_),
       in_use_from_(started_at_),
       last_new_estimator_(started_at_) {
   statements_.own().shards.resize(site->shards.size());
-  statements_.own().breaks.unvouched.resize(site->shards.size());
+  statements_.own().breaks.resize(site->shards.size());
 }
 
 void Coverage::load() {
@@ -59,7 +60,8 @@ void Coverage::load() {
         recorded_wipes_ = result.value->second;
         const Statement heard_meanwhile = std::exchange(statements_.own(), std::move(file.statement));
         statements_.own().run = host_.random();
-        statements_.own().breaks.unvouched.resize(site_->shards.size());
+        statements_.own().breaks.resize(site_->shards.size());
+        undated_ended_at_ = started_at_;
         log_salt_at_start_ = file.log_salt;
         trails_at_start_ = statements_.own().trails;
         receipts_ = WindowSet(file.receipts);
@@ -116,6 +118,7 @@ void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> stan
     has_caught_up &= !is_member;
   }
   redate_breaks(clock_step);
+  date_breaks();
   const auto is_judged = [this](std::size_t shard) { return statements_.doubts_of(shard).has_value(); };
   const std::vector<std::size_t> unsure = unsure_shards();
   has_saved_as_sure_ &= unsure.empty();
@@ -174,7 +177,8 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
   }
   if (const std::optional<Break> found = statements_.present_break(shard)) {
     record(shard, *found);
-    undated_breaks_[shard] = *found;
+    movable_breaks_[shard] = *found;
+    if (!is_time_borne_out()) add_undated(shard, *found);
   }
   own.is_sure = own.was_sure = true;
   if (unsure_shards().empty()) {
@@ -198,19 +202,38 @@ void Coverage::record(std::size_t shard, const Break& found) {
 }
 
 // Until some station agrees with this store's time, a break may have ended any time later than it seems.
-WindowSet Coverage::open_ended_doubt(std::size_t shard) const {
-  const auto found = undated_breaks_.find(shard);
-  return has_timely_frame_ || found == undated_breaks_.end() ? WindowSet{} : found->second.at_stake;
+Slot Coverage::end_of_break(Duration ended_at) const {
+  return is_time_borne_out() ? first_slot_after(ended_at) : archive::undated;
+}
+
+Break Coverage::undated_break(std::size_t shard) const {
+  return {undated_ended_at_, WindowSet(statements_.own().breaks.undated.at_stake[shard])};
+}
+
+void Coverage::add_undated(std::size_t shard, const Break& found) {
+  UndatedBreaks& undated = statements_.own().breaks.undated;
+  undated_ended_at_ = undated.exist() ? std::max(undated_ended_at_, found.ended_at) : found.ended_at;
+  undated.last_found = std::max(undated.last_found, undated.last_dated) + 1;
+  add_spans(found.at_stake.spans(), undated.at_stake[shard]);
+}
+
+// A store that isn't sure may have yet to hear that they were dated long ago.
+void Coverage::date_breaks() {
+  UndatedBreaks& undated = statements_.own().breaks.undated;
+  if (!undated.exist() || !is_time_borne_out() || !is_open_ || !unsure_shards().empty()) return;
+  for (std::size_t shard = 0; shard < undated.at_stake.size(); ++shard) record(shard, undated_break(shard));
+  undated.forget_up_to(undated.last_found);
+  next_saving_ = {};
 }
 
 // Machines often boot with their clocks behind. A step forward then shows that the break ended later.
 void Coverage::redate_breaks(Duration step) {
-  for (const auto& [shard, found] : undated_breaks_) {
+  for (const auto& [shard, found] : movable_breaks_) {
     if (step < clock_step_least) break;
     record(shard, found);
     next_saving_ = {};
   }
-  if (host_.time_is_proven()) undated_breaks_.clear();
+  if (host_.time_is_proven()) movable_breaks_.clear();
 }
 
 // A backup never vouches for its last window. So if that isn't doubted, three disks have outlasted the
@@ -305,8 +328,6 @@ CoverageFile Coverage::file_with(const archive::Trails& step, bool is_stopping) 
   CoverageFile file{statements_.own(), receipts_.spans(), 0, log_salt_};
   file.statement.trails.add(step);
   file.statement.breaks.is_orderly &= is_stopping;
-  for (const auto& [shard, found] : undated_breaks_)
-    file.statement.breaks.is_orderly &= open_ended_doubt(shard).empty();
   return file;
 }
 
@@ -355,6 +376,7 @@ void Coverage::tell(node::Peer peer) {
   if (!is_open_ || told_gateways_.contains(peer)) return;
   Statement& own = statements_.own();
   own.breaks.run_so_far = host_.steady_time() - started_at_;
+  own.breaks.undated.ended_ago = host_.steady_time() - undated_ended_at_;
   archive::Trail trail = own.trails.of(host_.self());
   trail.store = host_.self();
   peer.role == Role::store ? host_.send(peer, own) : host_.send(peer, archive::Trails{{trail}});
@@ -369,7 +391,8 @@ void Coverage::tell_stores() {
 
 void Coverage::on_statement(NodeId store, Statement statement) {
   if (statement.shards.size() != site_->shards.size() ||
-      statement.breaks.unvouched.size() != site_->shards.size() || store == host_.self())
+      statement.breaks.unvouched.size() != site_->shards.size() ||
+      statement.breaks.undated.at_stake.size() != site_->shards.size() || store == host_.self())
     return;
   hear(statement);
   statements_.set(store, std::move(statement), host_.steady_time());
@@ -397,8 +420,22 @@ void Coverage::hear(const Statement& statement) {
     add_spans(statement.breaks.unvouched[shard], breaks.unvouched[shard]);
   }
   breaks.unbroken_from = std::max(breaks.unbroken_from, statement.breaks.unbroken_from);
+  hear(statement.breaks.undated);
   on_wipe(statement.wiped_until);
   if (!statement.is_restored) add_spans(statement.restored, statements_.own().restored);
+}
+
+void Coverage::hear(const UndatedBreaks& theirs) {
+  UndatedBreaks& own = statements_.own().breaks.undated;
+  own.forget_up_to(theirs.last_dated);
+  if (theirs.last_found <= own.last_dated) return;
+  if (theirs.last_found > own.last_found) {
+    const Duration ended_at = time_before(host_.steady_time(), theirs.ended_ago);
+    undated_ended_at_ = own.exist() ? std::max(undated_ended_at_, ended_at) : ended_at;
+    own.last_found = theirs.last_found;
+  }
+  for (std::size_t shard = 0; shard < own.at_stake.size(); ++shard)
+    add_spans(theirs.at_stake[shard], own.at_stake[shard]);
 }
 
 void Coverage::hear(const archive::Trails& trails) {
@@ -474,11 +511,11 @@ void Coverage::add_doubts_of_breaks(archive::SlotRange range,
   for (std::size_t shard = 0; shard < shards.size(); ++shard) {
     if (!shards[shard].is_judged) continue;
     WindowSet slots(statements_.own().breaks.unvouched[shard]);
-    slots.add(open_ended_doubt(shard));
+    slots.add(undated_break(shard).unvouched(end_of_break(undated_ended_at_)));
     if (const std::optional<Break> found = statements_.present_break(shard)) {
       // One that it has yet to hear may show that there was none.
       shards[shard].is_judged = statements_.has_heard_all_of(shard);
-      if (shards[shard].is_judged) slots.add(found->unvouched(first_slot_after(found->ended_at)));
+      if (shards[shard].is_judged) slots.add(found->unvouched(end_of_break(found->ended_at)));
     }
     WindowSet doubted(shards[shard].doubted);
     for (const auto [from, until] : asked.shared_with(slots).spans())
@@ -488,10 +525,12 @@ void Coverage::add_doubts_of_breaks(archive::SlotRange range,
 }
 
 Slot Coverage::unbroken_from() const {
-  Slot from = statements_.own().breaks.unbroken_from;
+  const Breaks& breaks = statements_.own().breaks;
+  Slot from = breaks.unbroken_from;
+  if (breaks.undated.exist()) from = std::max(from, end_of_break(undated_ended_at_));
   for (const std::size_t shard : unsure_shards()) {
     if (const std::optional<Break> found = statements_.present_break(shard))
-      from = std::max(from, first_slot_after(found->ended_at));
+      from = std::max(from, end_of_break(found->ended_at));
   }
   return from;
 }

@@ -80,10 +80,15 @@ class Coverage {
   [[nodiscard]] bool have_three_run_throughout(std::size_t shard) const;
   void hear(const archive::Trails& trails);
   void hear(const Statement& statement);
+  void hear(const UndatedBreaks& theirs);
   void judge_restore();
   void try_to_be_sure(std::size_t shard, const WindowSet& unkept);
   [[nodiscard]] Slot first_slot_after(Duration steady) const;
-  [[nodiscard]] WindowSet open_ended_doubt(std::size_t shard) const;  // In slots.
+  [[nodiscard]] bool is_time_borne_out() const { return has_timely_frame_ || host_.time_is_proven(); }
+  [[nodiscard]] Slot end_of_break(Duration ended_at) const;
+  [[nodiscard]] Break undated_break(std::size_t shard) const;
+  void add_undated(std::size_t shard, const Break& found);
+  void date_breaks();
   void record(std::size_t shard, const Break& found);
   void redate_breaks(Duration step);
   void tell(node::Peer peer);
@@ -101,8 +106,8 @@ class Coverage {
   std::set<node::Peer> told_gateways_;  // One mark of each run is enough for them.
   std::set<NodeId> gateways_heard_;
   std::set<NodeId> estimators_heard_;
-  // By shard: what this run has recorded by a time that the stations have yet to bear out.
-  std::map<std::size_t, Break> undated_breaks_;
+  // By shard: what this run has recorded by a time that is not yet proven.
+  std::map<std::size_t, Break> movable_breaks_;
   Instant steady_zero_;  // The cluster's time at the steady clock's zero, as of the last tick.
   archive::Trails trails_at_start_;
   std::uint64_t log_salt_ = 0;
@@ -110,6 +115,7 @@ class Coverage {
   Instant beat_;
   // By steady time.
   Duration started_at_;
+  Duration undated_ended_at_;  // At the latest.
   Duration beat_at_;
   Duration in_use_from_;
   Duration last_new_estimator_;

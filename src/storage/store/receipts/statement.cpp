@@ -4,9 +4,13 @@
 
 namespace meridian::store {
 
-void Statements::set(NodeId store, Statement statement, Duration heard_at) {
+Duration time_before(Duration heard_at, Duration ago) {
   constexpr Duration run_max = std::chrono::years{10};
-  const Duration start = heard_at - std::clamp(statement.breaks.run_so_far, Duration{0}, run_max);
+  return heard_at - std::clamp(ago, Duration{0}, run_max);
+}
+
+void Statements::set(NodeId store, Statement statement, Duration heard_at) {
+  const Duration start = time_before(heard_at, statement.breaks.run_so_far);
   started_at_[store] = all_.contains(store) ? std::min(started_at_[store], start) : start;
   damage_told_[store].add(WindowSet(statement.damaged));
   all_[store] = std::move(statement);

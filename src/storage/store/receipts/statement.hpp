@@ -33,6 +33,22 @@ struct ShardStatement {
   MERIDIAN_FIELDS(is_sure, was_sure, owed, doubted, at_risk)
 };
 
+// Stores that start with their clocks behind take a break for shorter than it was. So it has no end until a
+// station has borne some store's time out, and that store has *dated* it. This outlasts restarts and disks.
+struct UndatedBreaks {
+  // Breaks are numbered, so that an old disk can't bring back one that has been dated since.
+  std::uint64_t last_found = 0, last_dated = 0;
+  Duration ended_ago{};                                      // The last of them did, at the least.
+  std::vector<std::vector<archive::WindowSpan>> at_stake{};  // By shard, and in slots.
+  MERIDIAN_FIELDS(last_found, last_dated, ended_ago, at_stake)
+
+  [[nodiscard]] bool exist() const { return last_found > last_dated; }
+  void forget_up_to(std::uint64_t dated) {
+    last_dated = std::max(last_dated, dated);
+    if (!exist()) at_stake.assign(at_stake.size(), {});
+  }
+};
+
 struct Breaks {
   // The store has recorded every break that came before this run, or else its disk is that of an orderly stop
   // at which it had. On the disk it is true only after a stop.
@@ -41,8 +57,17 @@ struct Breaks {
   Slot unbroken_from = 0;  // The end of the last break, in any shard.
   // By shard, and in slots, so that no doubt reaches past a break's end.
   std::vector<std::vector<archive::WindowSpan>> unvouched{};
-  MERIDIAN_FIELDS(is_orderly, run_so_far, unbroken_from, unvouched)
+  UndatedBreaks undated{};
+  MERIDIAN_FIELDS(is_orderly, run_so_far, unbroken_from, unvouched, undated)
+
+  void resize(std::size_t shards) {
+    unvouched.resize(shards);
+    undated.at_stake.resize(shards);
+  }
 };
+
+// A steady time, from what another store says of how long ago it was.
+Duration time_before(Duration heard_at, Duration ago);
 
 struct Break {
   Duration ended_at{};  // By this store's steady clock.
