@@ -74,7 +74,9 @@ We added skips, thin estimates and corrections, ran it 3 s longer, and tried fre
 
 The first form of that rule asked only for a machine at the far end. It cost 4 of 99 lost loads and 2 of 41 thinly measured generators on ANDES, and the present form costs none.
 
-Of 1,200 changes on seeds 5000 to 5199, 6 had a wrong name when we first looked, and 4 after two more fixes. When busy it was 10, and then 8. Two were untold when busy. In the one that we had traced on other seeds, over a quarter of the estimates before the step were skipped, which a site declares as unwatched. Most of the wrong names come from the estimator's passing doubt of a line beside an unmetered one. Waiting out that doubt would delay every such trip from 1.1 to 4 s, and we haven't tried it. The others are an unmetered branch that opens among dark buses with a machine. From outside that is a loss there, to the last phasor.
+Of 1,200 changes on seeds 5000 to 5199, 6 had a wrong name when we first looked, and 4 after two more fixes. When busy it was 10, and then 8. Most came from the estimator's passing doubt of a line beside an unmetered one. So a doubted line is now a trip at once only if its ends part, and otherwise only if the doubt lasts 3 s. A lost load in such a place with a machine gets no name. The others were an unmetered branch that opens among dark buses with a machine. From outside that is a loss there, to the last phasor, so the text now names both. None was then left on those seeds, and ANDES's share of right events stayed.
+
+Seeds 9000 to 9199 then had 3 wrong names, on two grids, which we haven't traced. When busy they had none, but 8 steps went untold, all at ten frames a second. The window asked for six ticks a side, of which that rate has only eight, and a lapse was looked for in one tick, which a skip passes over. With both mended none is untold.
 
 ## One cause or two
 

@@ -60,7 +60,7 @@ A model that tested real processes then found three more faults.
 |---|---|
 | A restarted stand-in told an open breach under a new id, and one skipped timestamp kept that from being withdrawn. | It is withdrawn if the saved run watched a like event going on. A stand-in with no past gives `time_earliest`. |
 | A saved alarm ran on across a span that the run passed over, and swallowed its provisional end and later breaches. | A leader that can't go back first ends what was seen to end. |
-| All stores came back on old disks. Heads took the open alarms as told, and nothing wrote them again. | A gateway offers every open event again whenever a store's link comes up. |
+| All stores came back on old disks. Heads took the open alarms as told, and nothing wrote them again. | A gateway offers every open event again whenever a store's link comes up. It also answers a store's open version of an ended event with the end. |
 
 ## Incidents that no gateway saw
 

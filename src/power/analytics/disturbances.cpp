@@ -161,10 +161,12 @@ void DisturbanceDetector::add(MeterStep step) {
 void DisturbanceDetector::note_lapses(const FlowChanges& changes, double least_mw) {
   const Equipment& equipment = changes.equipment();
   const StepWindow& window = changes.window();
-  const Tick& onset = *std::ranges::lower_bound(window.all, window.middle, {}, &Tick::index);
+  const Tick& middle = *std::ranges::lower_bound(window.all, window.middle, {}, &Tick::index);
   for (BranchIndex index = 0; index < equipment.branch_count(); ++index) {
-    if (!onset.has(index, branch_flag::doubted) || (&onset - 1)->state_of(index) != branch_flag::closed)
-      continue;
+    if (!middle.has(index, branch_flag::doubted)) continue;
+    const Tick* onset = &middle;  // After skipped estimates, the window has moved on by several ticks.
+    while (onset != window.all.data() && onset[-1].has(index, branch_flag::doubted)) --onset;
+    if (onset == window.all.data() || onset[-1].state_of(index) != branch_flag::closed) continue;
     Series flows = read_flows(window.before, index);
     std::erase_if(flows, [](float flow) { return std::isnan(flow); });
     if (2 * flows.size() < window.before.size()) continue;
@@ -172,7 +174,7 @@ void DisturbanceDetector::note_lapses(const FlowChanges& changes, double least_m
     const double base_mva = equipment.network.base_mva, before_mw = median(flows) * base_mva;
     lapses_.try_emplace(
         equipment.name_of(index),
-        Lapse{step_on(index, changes, onset, std::abs(before_mw), least_mw), before_mw,
+        Lapse{step_on(index, changes, *onset, std::abs(before_mw), least_mw), before_mw,
               std::max({least_mw, unrest_share * std::abs(before_mw), 3 * (most - least) * base_mva})});
   }
 }

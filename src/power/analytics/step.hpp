@@ -14,14 +14,17 @@ struct StepWindow {
       : all(history.aged(2 * middle_age)),
         before(history.aged(2 * middle_age, middle_age + half_gap_ticks + 1)),
         after(history.aged(side_ticks - 1)),
-        middle(history.newest().index - middle_age) {}
+        middle(history.newest().index - middle_age),
+        // At ten frames a second a side has only eight ticks, and may lack half of those too.
+        side_ticks_least(
+            history.ticks_per_second() > 8.5 && history.ticks_per_second() < 12.5 ? 4 : side_ticks / 2) {}
 
   [[nodiscard]] bool is_filled() const {
-    return std::min(std::ssize(before), std::ssize(after)) >= side_ticks / 2;
+    return std::min(std::ssize(before), std::ssize(after)) >= side_ticks_least;
   }
 
   Ticks all, before, after;
-  Slot middle;
+  Slot middle, side_ticks_least;
 };
 
 constexpr Duration same_instant = 600ms;  // For two steps to have one cause.
