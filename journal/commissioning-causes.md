@@ -71,6 +71,35 @@ On ACTIVSg2000, with 15 each of reversals, wrong buses and wrong branches, the c
 | Leave a dead channel far-fetched | The free branch then tied with it, and 34 of 58 were named alone, against 45 now. |
 | The usual test of whether a change shows | It asks for a millionth of the change's weight, which the firm rows of an idle branch don't give. A ten-billionth took the misnamed openings from 37 to 9. |
 
+## The true cause that went unnamed
+
+The seeds of those 24 and 4 weren't kept. Seeds 10,000 to 12,999 gave 19 such fleets, and 6,000 more added seven wrong remedies. In each class the true cause fitted as well as the named one, or better, so none was a limit.
+
+| Class | Of the 19 | Of the 7 | Cause | Change |
+|---|---|---|---|---|
+| A current that reads little | 7 | 1 | A row is weighted by what it reads. It was too firm to have a score, so it was never tried. | Rows with no score are screened by their slope. The branches and currents at the buses of every good cause are tried, until none is new. |
+| An open coupler | 2 | | With 0.00001 pu of impedance, only 1e-11 of its change shows. | The least share that counts is 1e-12. |
+| An open branch that leaves a sound CT dead | 6 | | The free branch gave way to the dead channel. | An opening is a usual cause. |
+| A shift, a tap or an opening against a loose factor | 2 | 4 | A factor of 0, or a turn with a ratio, counted as usual. | The free branch gives way only to one plain mistake, and a shift is a usual cause. |
+| A current of a vaguely known branch | 1 | 1 | That place fitted, but counted only against unusual factors. | It is a rival to every factor. |
+| A current that is nearly the opposite of its own | 1 | 1 | A reversal beat any metered branch, which is safe only at a zero injection between two branches. | It does so only there. |
+
+| Seeds that had no part in the design | Before | After |
+|---|---|---|
+| Only another cause is named, in 12,000 fleets with the five kinds | 74 | 0 |
+| Wrong remedies in those | 10 | 0 |
+| Currents that are moved to their branch, of 4,632 | 355 | 353 |
+| Usual mistakes that are mended, in 6,000 fleets with one | 2,079 | 2,049 |
+| Of those, reversals, of 484 | 424 | 403 |
+| Mended, in 900 fleets with four usual errors | 1,245 | 1,228 |
+| Wrong remedies in those | 2 | 0 |
+
+Where I read the lost remedies, a second cause fitted and is now named. On ACTIVSg2000, 7 of the 15 reversals are mended in place of 9, and one run took 8.3 s against 8.6 s. Two earlier sweeps of 21,000 seeds each left one open line unnamed. Both were fixed, and are among the test's seeds.
+
+Three guesses were wrong. Keeping the free branch beside every dead channel left 32 of 58 named alone, against 45. Keeping it beside a current that fits another branch moved 409 of 5,691 currents, against 449. The third was that a factor is loose if its sigma is over a tenth of it. A reading of five times the truth inflates its own sigma, and 6 of 122 ratios lost their remedy. It is now loose if it can't be told from 0.
+
 ## What is left
 
-Two errors side by side can leave just the readings of one other, such as a wrong impedance beside an unlisted load. No test of one operating point can tell those apart. Nor can one tell a tap far outside its range from two ratios behind it, or a line that is open from a dead CT on it. There the usual mistake is named.
+Two errors side by side can leave just the readings of one other, such as a wrong impedance beside an unlisted load. No test of one operating point can tell those apart. Nor can one tell a tap far outside its range from two ratios behind it. There the usual mistake is named.
+
+In one of the 6,000 fleets with a usual error (seed 400,459), two exchanged currents gave a misfit of 5.1 sigmas, and only their neighbours were named, with no remedy. It was so before too, and hasn't been traced.

@@ -236,8 +236,30 @@ TEST(PlantedErrors, OneIsNamedAndNoSoundChannelIsCorrected) {
 TEST(PlantedErrors, NoFactorIsProposedForAMistakeThatOnlyLooksLikeOne) {
   const auto [tallies, wrong] = judge_planted(0, 600, 1, PlantedSort::lookalike);
   EXPECT_EQ(wrong, 0);
-  // Now and then a usual mistake next door fits as well.
-  for (const auto& [kind, tally] : tallies) EXPECT_LE(tally.misdirected, tally.planted / 50) << kind;
+  for (const auto& [kind, tally] : tallies) EXPECT_EQ(tally.misdirected, 0) << kind;
+}
+
+// Each is too rare for a short sweep to meet.
+TEST(PlantedErrors, TheTrueCauseIsNamedWhereAnotherHappensToFit) {
+  const std::map<int, std::string_view> seeds{
+      {10519, "an open coupler, of which next to nothing shows in its own rows"},
+      {10668, "an open branch that leaves a sound CT nothing to read"},
+      {12129, "a current of a branch that is only vaguely known, against an impedance"},
+      {12571, "a shift, against a factor of 0 for the whole station"},
+      {21008, "a current that is nearly the opposite of its own, at a bus of several branches"},
+      {21710, "a current of a branch that is only vaguely known, against a delta"},
+      {32783, "a shift, against a delta"},
+      {35449, "a current of a branch that is only vaguely known, against a ratio"},
+      {50842, "a current of an idle branch, against a ratio of two others"},
+      {52353, "an open branch, against a reversal with a ratio"},
+      {106772, "an open line with much charging, against rotated phases"},
+      {306931, "an open line beside a cause that fits only the worst row"}};
+  for (const auto& [seed, what] : seeds) {
+    const auto [tallies, wrong] = judge_planted(seed, 1, 1, PlantedSort::lookalike);
+    EXPECT_EQ(wrong, 0) << what;
+    EXPECT_EQ(tallies.begin()->second.named, 1) << what;
+  }
+  EXPECT_EQ(judge_planted(203696, 1, 1).first.at("ratio").named, 1) << "a voltage too low to test";
 }
 
 // Two errors side by side can leave just the readings of one other.

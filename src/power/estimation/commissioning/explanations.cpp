@@ -24,7 +24,7 @@ class BranchErrors {
         index_(index),
         branch_(layout_.model->network.branches[index]) {}
 
-  // A usual mistake, and any currents at all at its ends, as from a wrong shift or an open breaker.
+  // A usual mistake, and any currents at all at its ends, as from a tap far outside its range.
   [[nodiscard]] std::array<Explanation, 2> explanations() const {
     const Complex from_pu = voltage_at(branch_.from), to_pu = voltage_at(branch_.to);
     const Misfit::Response at_from = misfit_.respond_to(changes_for(from_pu, 0));
@@ -70,7 +70,8 @@ class BranchErrors {
     return is_reactive ? response.gain() : 0;
   }
 
-  // An impedance may be of any size, and of about the model's angle. A tap may move the magnitude.
+  // An impedance may be of any size, and of about the model's angle. A tap may move the magnitude, and a
+  // shift the angle.
   [[nodiscard]] double gain_of_series() const {
     constexpr double turn_max_rad = to_radians(25), tap_error_max = 0.2;
     constexpr double drop_max_pu = 1.1;  // That of a dead end, or of 60 degrees.
@@ -89,13 +90,15 @@ class BranchErrors {
     const double slack_pu = plausible_sigmas * response.sigma();
     const double excess_rad = std::clamp(std::abs(std::arg(modelled_pu * std::conj(real_pu))) - turn_max_rad,
                                          0.0, std::numbers::pi / 2);
-    const bool is_no_impedance =
-        std::min(std::abs(modelled_pu), std::abs(real_pu)) * std::sin(excess_rad) > slack_pu;
+    const bool is_impedance =
+        std::min(std::abs(modelled_pu), std::abs(real_pu)) * std::sin(excess_rad) <= slack_pu;
+    // An open line draws no charging current either, which this fit can only put into the series current.
+    const bool is_open = std::abs(real_pu) < std::sqrt(layout_.branches[index_].charging_squared) + slack_pu;
     const Complex move = response.multiple() * branch_.impedance_pu / far_pu;
-    const bool is_tap =
-        branch_.transformer && std::abs(move) < tap_error_max &&
-        std::abs(move.imag()) < tap_turn_share * std::abs(move) + slack_pu * std::abs(branch_.impedance_pu);
-    return is_no_impedance && !is_tap ? 0 : response.gain();
+    const double stray_max = tap_turn_share * std::abs(move) + slack_pu * std::abs(branch_.impedance_pu);
+    const bool is_tap = std::abs(move) < tap_error_max && std::abs(move.imag()) < stray_max;
+    const bool is_shift = std::abs(std::abs(1.0 + move) - 1) < stray_max;
+    return is_impedance || is_open || (branch_.transformer && (is_tap || is_shift)) ? response.gain() : 0;
   }
 
   const Misfit& misfit_;
@@ -172,41 +175,63 @@ std::vector<Explanation> try_suspects(const Misfit& misfit, const Suspects& susp
   return tried;
 }
 
-// Those that meet a branch which fits, and that haven't been tried. One that carries nothing has such firm
-// rows that its own misfit hardly shows in them.
-Suspects branches_beside(const Layout& layout, const std::vector<Explanation>& best_first,
-                         const Suspects& tried) {
-  Suspects beside;
+// The branches and their currents that meet a cause of the worst row's misfit, and that `tried` didn't have
+// yet. Rows are weighted by what they read, so those that read little are too firm for their own misfit to
+// show in them.
+Suspects take_suspects_beside(const Misfit& misfit, const std::vector<Explanation>& best_first,
+                              double worst_score, Suspects& tried) {
+  const Layout& layout = misfit.layout();
+  std::set<BusIndex> buses;
   for (const Explanation& one : best_first) {
-    if (one.gain < best_first.front().gain - misfit_tie_margin) break;
+    if (one.gain < std::min(best_first.front().gain, worst_score) - misfit_tie_margin) break;
+    for (const ChannelIndex channel : one.channels) buses.insert(layout.meters[channel].bus);
+    if (one.kind == Explanation::Kind::bus) buses.insert(one.index);
     if (one.kind != Explanation::Kind::branch) continue;
     const grid::Branch& branch = layout.model->network.branches[one.index];
-    for (const BusIndex bus : {branch.from, branch.to}) {
-      for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
-        if (!tried.branches.contains(end.branch)) beside.branches.insert(end.branch);
+    buses.insert({branch.from, branch.to});
+  }
+  Suspects beside;
+  for (const BusIndex bus : buses) {
+    for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+      if (tried.branches.insert(end.branch).second) beside.branches.insert(end.branch);
+      for (const ChannelIndex channel : layout.currents_on[end.branch]) {
+        if (tried.sets.insert({channel}).second) beside.sets.insert({channel});
       }
     }
   }
   return beside;
 }
 
+// Whether it is one usual mistake in channels, which another cause would mimic only by a rare chance. A
+// factor that may be 0, or a turn with a ratio, fits far more, unless it is just what another branch carries.
+// So does a voltage's slight ratio, or a part of the model.
+bool is_plain(Misfit& misfit, const Explanation& one) {
+  constexpr double slight_max = 0.35;
+  if (one.kind != Explanation::Kind::factor) return one.kind == Explanation::Kind::exchange;
+  if (std::abs(one.factor) > leak_factor_min) return true;
+  const bool has_a_voltage = misfit.has_a_voltage(one.channels);
+  if (has_a_voltage && std::abs(one.factor - 1.0) < slight_max) return false;
+  const WiringFault fault = classify_factor(one.channels, one.factor, one.sigma);
+  if ((fault.is_one_mistake() || fault.is_of_a_delta()) &&
+      plausible_sigmas * one.sigma < std::abs(one.factor))
+    return true;
+  return one.channels.size() == 1 && !has_a_voltage &&
+         !misfit.find_other_places(one.channels[0], misfit.values_pu[one.channels[0]]).fitting.empty();
+}
+
 // Far-fetched causes give way to the usual ones. But a factor stands if the misfit is too small to tell its
-// kind, or if its channel fits another place. And a branch gives way only to plain mistakes in channels: a
-// voltage's slight ratio, or another part of the model, is no closer a description than its own.
+// kind, or if its channel may be at another place. And a branch gives way only to plain mistakes.
 void drop_far_fetched(Misfit& misfit, std::vector<Explanation>& tied) {
   if (std::ranges::all_of(tied, &Explanation::is_far_fetched)) return;
   const bool is_telling = tied.front().gain > telling_gain_min;
-  const bool has_loose_cause = std::ranges::any_of(tied, [&](const Explanation& one) {
-    constexpr double slight_max = 0.35;
-    return !one.is_far_fetched && (one.channels.empty() || (misfit.has_a_voltage(one.channels) &&
-                                                            std::abs(one.factor - 1.0) < slight_max));
-  });
+  const bool has_loose_cause = std::ranges::any_of(
+      tied, [&](const Explanation& one) { return !one.is_far_fetched && !is_plain(misfit, one); });
   std::erase_if(tied, [&](const Explanation& one) {
     if (!one.is_far_fetched) return false;
     if (one.channels.empty()) return !has_loose_cause;
-    const ChannelIndex first = one.channels.front();
-    return is_telling && (one.channels.size() > 1 ||
-                          misfit.find_other_places(first, misfit.values_pu[first]).fitting.empty());
+    if (!is_telling || one.channels.size() > 1) return is_telling;
+    const auto places = misfit.find_other_places(one.channels[0], misfit.values_pu[one.channels[0]]);
+    return places.fitting.empty() && !places.has_vague;
   });
 }
 
@@ -249,7 +274,8 @@ std::vector<Explanation> explain_worst_misfit(Misfit& misfit) {
   if (worst.score < score_min) return {};
   Suspects suspects;
   for (RowIndex row = 0; row < misfit.layout().rows->size(); ++row) {
-    if (misfit.score_of(row) >= std::max(score_min, score_share_min * worst.score) &&
+    const double score = misfit.score_of(row);  // It is 0 for a row that is too firm to test.
+    if ((score == 0 || score >= std::max(score_min, score_share_min * worst.score)) &&
         misfit.goes_with(worst, std::array{RowChange{row, 1}}))
       suspects.add(misfit, row);
   }
@@ -261,9 +287,12 @@ std::vector<Explanation> explain_worst_misfit(Misfit& misfit) {
   std::vector<Explanation> tried = try_suspects(misfit, suspects);
   std::ranges::stable_sort(tried, std::greater(), &Explanation::gain);
   if (tried.empty() || tried.front().gain < alarm_score) return {};
-  std::ranges::move(try_suspects(misfit, branches_beside(misfit.layout(), tried, suspects)),
-                    std::back_inserter(tried));
-  std::ranges::stable_sort(tried, std::greater(), &Explanation::gain);
+  for (std::size_t count = 0; count != tried.size();) {
+    count = tried.size();
+    std::ranges::move(try_suspects(misfit, take_suspects_beside(misfit, tried, worst.score, suspects)),
+                      std::back_inserter(tried));
+    std::ranges::stable_sort(tried, std::greater(), &Explanation::gain);
+  }
   const double tied_gain = tried.front().gain - misfit_tie_margin;
   std::erase_if(tried, [&](const Explanation& one) { return one.gain < tied_gain; });
   drop_far_fetched(misfit, tried);

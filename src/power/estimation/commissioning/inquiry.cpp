@@ -116,19 +116,16 @@ class Inquiry {
       });
     };
     // What flows in by one branch of two flows out by the other. So a reversal looks like the wrong branch,
-    // and if both have a meter, its remedy is right either way.
-    if (fault.cause == reversed_polarity && fault.is_plain_turn()) std::erase_if(places, has_own_meter);
+    // and if both have a meter, its remedy is right either way. At any other bus that holds only for today.
+    const bool is_passage =
+        layout_.topology.ends_at(meter.bus).size() == 2 && layout_.rows->zero_injection_row(meter.bus) >= 0;
+    if (is_passage && fault.cause == reversed_polarity && fault.is_plain_turn())
+      std::erase_if(places, has_own_meter);
+    if (places.empty())
+      return has_vague && fault.has_remedy() ? std::optional(std::pair(branch_or_factor, -1)) : std::nullopt;
     // A wrong ratio looks like the wrong branch too, beside a parallel line.
-    const bool is_one_mistake =
-        fault.is_plain_turn() || fault.cause == wrong_ratio || fault.cause == phase_or_ratio;
-    if (places.empty()) {
-      // Some turn and some ratio together fit any current.
-      const bool may_be_elsewhere =
-          has_vague && !is_one_mistake && !fault.is_of_a_delta() && fault.has_remedy();
-      return may_be_elsewhere ? std::optional(std::pair(branch_or_factor, -1)) : std::nullopt;
-    }
     const bool is_sure =
-        !is_one_mistake && !has_vague && places.size() == 1 && !has_own_meter(places.front());
+        !fault.is_one_mistake() && !has_vague && places.size() == 1 && !has_own_meter(places.front());
     return std::pair(is_sure ? wrong_branch : branch_or_factor, places.front());
   }
 

@@ -110,8 +110,8 @@ Misfit::Response Misfit::respond_to(std::span<const RowChange> changes) const {
 
 double Misfit::Response::gain_beside(const Response& other) const {
   // The rows of an idle branch, or of one with next to no impedance, are so firm that only a tiny share of
-  // their change shows. This is still far above rounding.
-  const auto is_seen = [](const Response& one) { return one.curvature > 1e-10 * one.weight; };
+  // their change shows. This is still thousands of times the rounding.
+  const auto is_seen = [](const Response& one) { return one.curvature > 1e-12 * one.weight; };
   const auto gain_of = [&](const Response& one) {
     return is_seen(one) ? std::norm(one.slope) / one.curvature : 0;
   };

@@ -41,6 +41,10 @@ struct WiringFault {
   [[nodiscard]] bool is_plain_turn() const {
     return cause != WiringCause::other_error && std::abs(std::abs(factor) - 1) < 1e-9;
   }
+  // A turn or a ratio, and not both.
+  [[nodiscard]] bool is_one_mistake() const {
+    return is_plain_turn() || cause == WiringCause::wrong_ratio || cause == WiringCause::phase_or_ratio;
+  }
   // By 30 degrees and the root of 3.
   [[nodiscard]] bool is_of_a_delta() const {
     return cause == WiringCause::thirty_degrees &&
