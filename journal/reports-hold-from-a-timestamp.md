@@ -56,7 +56,7 @@ Marked estimates can still go back when no estimator is sure and they hear the s
 
 A tester found two ways for a wrong clock to hold a switch in a wrong position, unmarked. A gateway that booted alone, ten minutes ahead, kept a report that it couldn't save. The stores later put its date back to their present, so it outranked a newer one. And after all machines booted two hours ahead, one report outranked every other for two hours.
 
-A gateway now dates nothing until three nodes have backed its time once, or it has had an estimate. Until then it takes only reports that bring a time which isn't ahead, and no heartbeat. We considered having the stores drop reports from the future, but that misses the second case, where their clocks are as wrong. The cost is that a site which has never heard a station refuses reports with no time.
+A gateway now dates nothing until three nodes have backed its time once, or it has had an estimate. Until then it takes only reports that bring a time which isn't ahead, and no heartbeat. We considered having the stores drop reports from the future, but that misses the second case, where their clocks are as wrong. At first a site that had never heard a station refused them too, which broke connecting SCADA before the PMUs. Waiting a few seconds for a station would have left a hole after a slow boot. So a gateway notes on its disk that it has once known the time, and only one that never has goes by its clock.
 
 ## When all stores lose reports
 

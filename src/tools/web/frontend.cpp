@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "alarms/entries.hpp"
 #include "alarms/watch.hpp"
 #include "gateway/node_subscription.hpp"
@@ -53,6 +55,7 @@ class Frontend final : public node::Frontend {
         site_(std::move(site)),
         name_(self.name),
         group_(self.group),
+        time_mark_(site_->data_folder(self) / "has-known-the-time"),
         tls_(std::move(tls)),
         door_(std::move(door)),
         onsets_(loop, incidents_, site_->credential_of(name_)),
@@ -101,7 +104,10 @@ class Frontend final : public node::Frontend {
   }
 
   void on_cut_off(bool is_cut_off) override { is_cut_off_ = is_cut_off; }
-  void on_machine_lead(Duration lead) override { machine_lead_ = lead; }
+  void on_machine_lead(Duration lead) override {
+    machine_lead_ = lead;
+    if (!std::exchange(has_known_time_, true)) std::ofstream{time_mark_};
+  }
 
  private:
   // All buses of some cells, and the streams that need just those.
@@ -285,7 +291,7 @@ class Frontend final : public node::Frontend {
     Request request{site_, *user, exchange->query, std::move(exchange->body)};
     if (machine_lead_) request.asked_at = wall_clock() - *machine_lead_;
     if (monitor_ && (has_had_estimate_ || !machine_lead_)) request.asked_at = monitor_->now();
-    request.is_time_backed = machine_lead_ || has_had_estimate_;
+    request.is_time_backed = machine_lead_ || has_had_estimate_ || !has_known_time_;
     request.may_have_waited = exchange->may_have_waited();
     if (request.asked_at) request.machine_lead = wall_clock() - *request.asked_at;
     const std::string call = exchange->method + " " + exchange->path;
@@ -414,6 +420,10 @@ class Frontend final : public node::Frontend {
   Origins origins_{*site_};
   std::string name_;
   site::GroupId group_;
+  // A site that has yet to hear its first station has only its clocks to go by, and must take reports too.
+  std::filesystem::path time_mark_;
+  std::error_code unread_mark_;
+  bool has_known_time_ = std::filesystem::exists(time_mark_, unread_mark_);
   bool is_cut_off_ = false, has_had_estimate_ = false;
   std::optional<Duration> machine_lead_;
   net::TlsPtr tls_;

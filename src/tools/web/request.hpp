@@ -27,7 +27,7 @@ struct Request {
   std::optional<Instant> asked_at;
   Duration machine_lead{};       // Of this machine's clock over theirs.
   bool may_have_waited = false;  // See net::HttpExchange.
-  bool is_time_backed = true;    // Since the gateway's start, other nodes have borne its time out.
+  bool is_time_backed = true;    // Other nodes have borne its time out since its start, or never before.
 
   [[nodiscard]] Instant now() const { return wall_clock() - machine_lead; }
   void allow_only(std::initializer_list<std::string_view> names) const;
