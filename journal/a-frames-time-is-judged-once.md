@@ -73,4 +73,17 @@ A clock that is 1 to 9 whole seconds behind was unusable, and is now `late`, so 
 
 ## One place for a frame that is far ahead
 
-A drill found 102 frames of an agent twice in the archive. Its device was 100 s ahead, so they had been filed by their birth. A reload resent them over 40 s later, when their stamps had come within a minute, and they were filed by those too. The choice now goes by the lead at birth, which no wait changes. A station that tells no ages has no such lead, and a concentrator whose clock no stations confirm still files only by stamps.
+A drill found 102 frames of an agent twice in the archive. Its device was 100 s ahead, so they had been filed by their birth. A reload resent them over 40 s later, when their stamps had come within a minute, and they were filed by those too. The choice now goes by the lead at birth, which no wait changes.
+
+Two more ways were found by reading, and seeded tests showed both. Each lost the receipts for the last of 150 frames.
+
+| The resend | Filed twice before | What decides now | After |
+|---|---|---|---|
+| Reaches a concentrator whose stations have all fallen silent | 33 to 93, in 6 of 6 seeds | Once the stamp is near, a time that stations bore out earlier, here or at the estimators, is enough to move the frame. | 0 |
+| Comes from a station that tells no ages | 33, at 70 s ahead | The concentrator remembers the runs of numbers and stamps that it moved, and repeats its verdict. | 0 |
+
+Two simpler rules were rejected by argument. To move frames by any clock would misplace a lone station's right frames whenever the cluster is over a minute behind. To judge a frame with no age by its station's present lead would move a right backlog from before the clock went wrong.
+
+The first test still failed with one path after the fix, because the rig's estimators never proved the time, and the spare had heard no station. The test now has them do so. A spare whose time nothing has proven does still file by the stamp.
+
+A frame with no age is also still filed twice if it is resent to a spare (60 frames) or to a concentrator that has restarted (33). If its stamp has passed by then, the second copy is only `presumed`, and isn't disputed. That concentrator gets the same bytes as from a right clock's backlog. Only the stores could tell the two apart, with an index of moved frames by their stamps, which isn't built.

@@ -69,3 +69,5 @@ A reader that really falls silent just before the others are cut off still gets 
 A restart drained its concentrator, so a device that takes one client was handed over twice, and a device that pushes to one concentrator lost all that came meanwhile. The process already replaces its program in place, so its sockets now pass through, as an agent's do. The drain stays, for agents and to give other devices a second reader, but it lets go of no C37.118 device.
 
 All readers stop and start in one turn of the loop, since a shared port drops the datagrams of a stream that has no reader. A thread closes the sockets after 10 s, or a start that hangs on its disk would keep every stand-in out. The price is that a device with one client is missing from the live estimates while its concentrator restarts.
+
+A device that serves only its newest client still loses frames, because the stand-in's call ends the kept connection. Take two devices with one path, of which one serves its newest client and the other takes two. They send the same bytes until a second client dials. The first needs nobody to dial, and the second needs a stand-in if it is to stay in the estimates. To hold all stand-ins back would take every device with one path out of the live estimates at each restart, so they still dial. A concentrator doesn't remember from one restart to the next which kind a device turned out to be.

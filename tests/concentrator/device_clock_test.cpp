@@ -1,5 +1,7 @@
 // A device's clock is judged by when it made each frame, however and whenever that frame arrives.
 
+#include <ranges>
+
 #include "archive/messages.hpp"
 #include "concentrator/region.hpp"
 #include "concentrator/timing/verdict.hpp"
@@ -460,21 +462,88 @@ TEST(DeviceClock, FramesWhoseStampsNoArchiveTakesAreFiledByWhenTheyWereMade) {
   }
 }
 
-// Or one whose receipt was lost would be archived twice: by its birth, and later by its stamp.
-TEST(DeviceClock, AFrameIsFiledInOnePlaceHoweverLateItIsResent) {
-  Trial trial(true, 3);
-  trial.run_with_clock(70s, 2s);
+// The first station's clock is `lead` ahead. Its last receipts are lost, and so it resends after the outage.
+void resend_frames_that_were_ahead(Trial& trial, Duration lead, Duration outage, bool others_fall_silent) {
+  trial.run_with_clock(lead, 2s);
   for (const int index : {0, 1, 2})
     trial.world.cut(trial.concentrator(index), *trial.hosts[Role::station][0]);
   trial.world.run_for(500ms);
   trial.station(1).measuring = false;
+  for (const StationId id : {2, 3}) trial.station(id).measuring = !others_fall_silent;
   trial.cut_uplink();
   for (const int index : {0, 1, 2}) trial.concentrator(index).disconnect({Role::station, 1});
-  trial.world.run_for(20s);
+  trial.world.run_for(outage);
   trial.world.mend_all();
   trial.world.run_for(65s);
+}
+
+// Or one whose receipt was lost would be archived twice: by its birth, and later by its stamp.
+TEST(DeviceClock, AFrameIsFiledInOnePlaceHoweverLateItIsResent) {
+  Trial trial(true, 3);
+  resend_frames_that_were_ahead(trial, 70s, 20s, false);
   trial.expect_true_verdicts();
   for (const Bytes& frame : trial.wrong) ASSERT_EQ(trial.filed_in[frame], std::set{trial.made_in[frame]});
+}
+
+TEST(DeviceClock, AFrameIsFiledInOnePlaceThoughNoStationConfirmsTheClockWhenItIsResent) {
+  for (int seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    Trial trial(true, 3, 1 + seed % 2);
+    // As real estimators do once frames come in time. A spare has heard no station, and knows it from them.
+    for (world::SimulatedHost* host : trial.hosts[Role::estimator]) host->note_stations_time({.doubt = 80ms});
+    const Duration lead = 1s * static_cast<int>(62 + random() % 15);
+    resend_frames_that_were_ahead(trial, lead, 1s * static_cast<int>(20 + random() % 80), true);
+    trial.expect_true_verdicts();
+    const auto is_misfiled = [&](const Bytes& frame) {
+      return trial.filed_in[frame] != std::set{trial.made_in[frame]};
+    };
+    EXPECT_EQ(std::ranges::count_if(trial.wrong, is_misfiled), 0);
+  }
+}
+
+// The frames are right, and to file them by a clock that nothing has borne out would misplace them.
+TEST(DeviceClock, NoFrameIsMovedByAClusterThatIsMinutesBehind) {
+  for (const bool starts_behind : {false, true}) {
+    SCOPED_TRACE(starts_behind);
+    Trial trial(true);
+    const auto restarted =
+        starts_behind ? trial.hosts[Role::concentrator] : std::vector<world::SimulatedHost*>{};
+    for (world::SimulatedHost* host : restarted) host->kill();
+    trial.step_clusters_clocks(-70s);
+    for (world::SimulatedHost* host : restarted) host->start();
+    trial.world.run_for(2s);
+    trial.station(1).measuring = false;
+    trial.world.run_for(80s);
+    trial.expect_all_acknowledged(1);
+    EXPECT_EQ(trial.moved.size(), 0U);
+  }
+}
+
+TEST(DeviceClock, AFrameWithNoTimingIsFiledInOnePlaceHoweverLateItIsResent) {
+  for (const auto& [lead, outage] : {std::pair{70s, 20s}, {70s, 90s}, {7200s, 20s}}) {
+    SCOPED_TRACE(fmt::format("{} s ahead, resent after {} s", lead.count(), outage.count()));
+    Trial trial(false, 3);
+    resend_frames_that_were_ahead(trial, lead, outage, false);
+    trial.expect_all_acknowledged(1);
+    const auto is_filed_twice = [&](const Bytes& frame) { return trial.filed_in[frame].size() > 1; };
+    EXPECT_EQ(std::ranges::count_if(trial.wrong, is_filed_twice), 0);
+    const auto is_unmarked = [&](const Bytes& frame) { return trial.unmarked.contains(frame); };
+    EXPECT_EQ(std::ranges::count_if(trial.wrong, is_unmarked), 0);
+  }
+}
+
+// The right frames have the stamps that the moved ones had.
+TEST(DeviceClock, ABacklogWithNoTimingIsNotMovedWithEarlierFramesThatWereAhead) {
+  Trial trial(false, 3);
+  trial.run_with_clock(62s, 2s);
+  trial.run_with_clock(0s, 45s);
+  trial.cut_uplink();
+  trial.world.run_for(20s);
+  trial.world.mend_all();
+  trial.world.run_for(10s);
+  trial.expect_all_acknowledged(1);
+  EXPECT_TRUE(std::ranges::equal(std::views::keys(trial.moved), trial.wrong));
 }
 
 TEST(DeviceClock, FramesThatAreTooOldWaitUntilMostStationsAgreeWithTheClock) {

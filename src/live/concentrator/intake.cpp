@@ -79,6 +79,11 @@ Duration Intake::own_wait(Instant now, Duration steady) const {
 }
 
 TimeVerdict Intake::judge(Instant now, Duration steady, const Arrival& arrival) const {
+  if (!arrival.age.told && !arrival.origin.is_plain()) {
+    if (const auto earlier =
+            arrival.station.moved.verdict_on(arrival.origin.sequence, arrival.placement.slot))
+      return *earlier;
+  }
   const std::optional<StationClock>& stations = arrival.station.clock;
   const Instant stamp = stamp_of(arrival.placement);
   TimeVerdict verdict =
@@ -210,6 +215,8 @@ void Intake::send_on(Instant now, const Arrival& arrival, const TimeVerdict& ver
                                        : placement.slot;
   if (!slot) return saver_.refuse(station, origin, Loss::too_old);
   if (!placement.on_grid && is_too_fast(station, configuration->shape)) return saver_.refuse(station, origin);
+  if (verdict.route == Route::by_birth && !age.told && !origin.is_plain())
+    station.moved.note(origin.sequence, placement.slot, *slot, verdict);
   const std::uint16_t code = wire::code_of(verdict.timing, *slot >= upgraded_from_);
   const bool is_disputed = verdict.timing.is_disputed();
   const Judged judged{station,

@@ -4,6 +4,7 @@
 
 #include "concentrator/sources/station_link.hpp"
 #include "concentrator/station_metrics.hpp"
+#include "concentrator/timing/moved_frames.hpp"
 #include "concentrator/timing/station_clock.hpp"
 #include "wire/frame_feed.hpp"
 
@@ -91,6 +92,7 @@ class Station {
   bool warned_of_rate = false;
   StationMetrics metrics;
   std::optional<StationClock> clock;
+  MovedFrames moved;
 
  private:
   [[nodiscard]] bool is_troubled(Slot current) const;

@@ -106,8 +106,10 @@ TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duratio
   const bool may_judge = clock.is_sure && (verdict.seems_far || (clock.is_exact && has_seen_its_company));
   // Its stamp comes within reach as it waits, but an earlier copy may have gone by its birth.
   const bool was_out_of_reach = age.most && !age.by_proven_time && verdict.lead > early_resent_max;
-  verdict.timing.is_moved =
-      may_judge && (is_out_of_reach || was_out_of_reach) && (clock.is_confirmed || !frame.can_be_resent);
+  // While a frame can wait, it waits for the stations' word. After that, one that they gave earlier must do.
+  const bool may_move =
+      clock.is_confirmed || !frame.can_be_resent || (is_proven && !is_early && !is_out_of_reach);
+  verdict.timing.is_moved = may_judge && (is_out_of_reach || was_out_of_reach) && may_move;
   if (verdict.timing.is_moved) {
     verdict.route = Route::by_birth;
   } else if (!may_judge || is_early || is_out_of_reach) {
