@@ -544,15 +544,17 @@ class Subscription::Links {
   // Until an estimate comes, the feed may rest on one machine's clock, perhaps just after a boot. It goes
   // back only from a start that no second clock has borne out, as gateways' seem behind when they are read
   // late.
-  void leave_a_false_start(Duration steady) {
+  void leave_a_false_start(Instant time, Duration steady) {
     if (merger_.last_estimate()) began_alone_ = false;
     if (merger_.last_estimate() || !merger_.next_slot() || options_.from_slot > 0)
       return began_offset_.reset();
-    if (!began_offset_) began_offset_ = now().time_since_epoch() - steady;
+    // Not by the clock, which may have stepped since the first slot was chosen.
+    if (!began_offset_)
+      began_offset_ = site_->settings.rate.time_of(*merger_.next_slot()).time_since_epoch() - steady;
     const Instant earliest{steady + *began_offset_ - step_back_waited_max};
     const Instant latest = earliest + 2 * step_back_waited_max;
     const int behind = clock_.count_before(earliest, own_clock(), steady);
-    if (now() > latest || (began_alone_ && now() < earliest && behind >= 2)) return start_over(now());
+    if (time > latest || (began_alone_ && time < earliest && behind >= 2)) return start_over(time);
     if (clock_.count_before(latest, own_clock(), steady) - behind >= 2) began_alone_ = false;
   }
 
@@ -576,7 +578,9 @@ class Subscription::Links {
   // `sender` has just brought an estimate that the next record needed.
   void advance(Link* sender = nullptr) {
     excuse_own_pause(net::steady_clock());
-    leave_a_false_start(net::steady_clock());
+    // One reading serves both, or a step between them would have every slot in that step skipped in turn.
+    const Instant release_time = now();
+    leave_a_false_start(release_time, net::steady_clock());
     const bool reading = awaits_records(net::steady_clock());
     if (options_.for_relay && merger_.next_slot() && !std::exchange(reached_back_, true)) {
       merger_.reach_back(options_.cells.at(0));
@@ -584,7 +588,7 @@ class Subscription::Links {
     }
     const auto slot_before = merger_.next_slot();
     const Instant release_due =
-        merger_.release(now(), !reading, [this](Slot slot) { return sources_of(slot); });
+        merger_.release(release_time, !reading, [this](Slot slot) { return sources_of(slot); });
     const Duration steady = net::steady_clock();
     if (merger_.next_slot() != slot_before) {
       stuck_since_ = steady;
