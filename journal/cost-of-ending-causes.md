@@ -60,3 +60,7 @@ The first measurement was then repeated with 569695d8, on a machine that was slo
 So the slow state is gone, but a storm that release 0.5 keeps up with is still about 5 ms slower, and has a longer tail. One run of 10 s in calm, before the trials were changed, had a median of 36.5 ms and a p99.9 of 48, with no skip.
 
 Three more storms of 45 s were to trace that tail, but their host took 4 to 9 of the 32 cores. They skipped 43 to 88% of their timestamps, as release 0.5 did on such a host, and two were void for late stations. So the tail is unexplained, and a machine that slow still doesn't keep up.
+
+## On seeds that nobody had tuned to
+
+At 569695d8, seeds 11 to 13 gave medians of 62 to 67 ms, a p99.9 of 91 to 171 ms and no skip. Seeds 41 to 43 at f68bdd5c were worse, as [the manual](../docs/performance.md#in-the-storm) shows. The run with 338 skips took in only 1,007 Mbit/s, so that wasn't the loop of takeovers. Its host took the most processor time away, but we didn't show that to be the cause. The tail of 200 ms came on a quiet host too, and is untraced.
