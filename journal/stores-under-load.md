@@ -39,3 +39,7 @@ With a store being rebuilt, four exports and 150 queries at once at 1,500 buses,
 
 A store on a full disk could show its unsealed windows from memory. But after a failed write, memory holds frames that are on no disk, and the others would count them as a third copy.
 Likewise, a note that a stand-in's part added nothing stops being true if its frames are saved later and two disks then go back. Neither was built.
+
+## Only threads with work are lifted
+
+A store's seven background threads were each lifted and lowered ten times a second, asleep or not. That was a seventh of a small store's system calls, and with this release's other changes it passed the tests' budget of 46 a timestamp: 46.5 to 48.4, against 45.0 for release 0.5. A thread's state is now read first, and one that sleeps is left idle. A starved thread never sleeps, so the floor stays. The count fell to between 41.2 and 43.7. Lifting for twice as long and half as often would have saved nearly as much, but would delay live work for longer.

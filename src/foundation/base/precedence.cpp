@@ -1,5 +1,6 @@
 #include "base/precedence.hpp"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -83,15 +84,38 @@ cpu_set_t real_time_cores() {
   return cores;
 }
 
+class RationedThread {
+ public:
+  explicit RationedThread(pid_t thread)
+      : stat_(open(("/proc/self/task/" + std::to_string(thread) + "/stat").c_str(), O_RDONLY | O_CLOEXEC)) {}
+  RationedThread(const RationedThread&) = delete;
+  RationedThread& operator=(const RationedThread&) = delete;
+  ~RationedThread() { close(stat_); }
+
+  // The state follows the thread's id and its name, which is in brackets.
+  [[nodiscard]] bool is_asleep() const {
+    std::array<char, 40> start{};
+    const ssize_t size = pread(stat_, start.data(), start.size(), 0);
+    return size > 0 && std::string_view(start.data(), size).find(") S") != std::string_view::npos;
+  }
+
+  bool is_idle = false;
+
+ private:
+  int stat_;
+};
+
 // Every thread that has a precedence. Never destroyed, as threads outlive `main`.
 struct Threads {
   std::mutex mutex;
   std::map<pid_t, Precedence> precedences;
+  std::map<pid_t, RationedThread> rationed;
   bool machine_is_shared = false;
   bool real_time = false;
   bool has_background = false;
 
-  void apply(pid_t thread, Precedence precedence) const {
+  void apply(pid_t thread, Precedence precedence) {
+    rationed.erase(thread);
     const Level& level = levels.at(static_cast<std::size_t>(precedence));
     const bool raised = level.real_time_priority > 0 && real_time &&
                         Scheduling{.policy = SCHED_RR, .priority = level.real_time_priority}.apply(thread);
@@ -113,6 +137,7 @@ struct Entry {
   ~Entry() {
     const std::scoped_lock lock(threads.mutex);
     threads.precedences.erase(gettid());
+    threads.rationed.erase(gettid());
   }
 };
 thread_local Entry own_entry;
@@ -152,17 +177,21 @@ void ration_background() {
   const Scheduling idle{.policy = SCHED_IDLE};
   if (!Scheduling{.niceness = lifted.niceness}.apply(0)) return;
   while (true) {
-    for (const auto& [scheduling, span] : {std::pair(idle, idle_for), std::pair(lifted, lifted_for)}) {
+    for (const bool lifts : {false, true}) {
       {
         const std::scoped_lock lock(threads.mutex);
         for (const auto& [thread, precedence] : threads.precedences) {
           if (precedence != Precedence::background) continue;
-          std::ignore = scheduling.apply(thread);
+          RationedThread& rationed = threads.rationed.try_emplace(thread, thread).first->second;
+          // Most of them wait for work, and one that is starved doesn't sleep.
+          if (rationed.is_idle != lifts || (lifts && rationed.is_asleep())) continue;
+          rationed.is_idle = !lifts;
+          std::ignore = (lifts ? lifted : idle).apply(thread);
           // An idle thread keeps its last niceness, by which Saturation tells work that yields.
-          if (scheduling.policy == SCHED_IDLE) setpriority(PRIO_PROCESS, thread, levels.front().niceness);
+          if (!lifts) setpriority(PRIO_PROCESS, thread, levels.front().niceness);
         }
       }
-      std::this_thread::sleep_for(span);
+      std::this_thread::sleep_for(lifts ? lifted_for : idle_for);
     }
   }
 }
