@@ -8,6 +8,7 @@
 #include "client/grace.hpp"
 #include "client/patience.hpp"
 #include "client/roster.hpp"
+#include "client/usual_age.hpp"
 #include "net/credentials.hpp"
 #include "net/stream.hpp"
 #include "wire/compact_feed.hpp"
@@ -255,6 +256,59 @@ TEST(Subscription, AsksAStandbyThatHasWhatItsOwnGatewayHasNotSent) {
   streams.at(2).flush();
   ASSERT_TRUE(mock.run_until([&] { return served.has_value(); }));
   EXPECT_EQ(served, slot);
+}
+
+// The first gateway answers nothing, and the second says nothing unless it is asked.
+TEST(Subscription, AlertsAQuietStandbyWhenARecordIsLate) {
+  MockSite mock;
+  const Slot slot = SlotRate{}.at_or_before(wall_clock() + 1s);
+  std::map<NodeId, net::Stream> streams;
+  std::list<net::Listener> listeners;
+  for (const NodeId id : {1, 2}) {
+    const std::string name = fmt::format("gateway-{}", id);
+    const auto accept = [&, id](const net::ConnectionPtr& made) {
+      const auto answer = [&, id](ByteView message) {
+        if (id == 1 && kind_of(message) == wire::Start::kind && streams.contains(2))
+          streams.at(2).send(encode(wire::Offer{wire::Offer::with_terms}));
+        if (id == 2 && kind_of(message) == wire::Attend::kind)
+          streams.at(2).send(encode(wire::Progress{slot, 1}));
+        if (id == 2 && kind_of(message) == wire::Start::kind)
+          streams.at(2).send(encode(wire::Delivery{{.slot = slot}}));
+      };
+      net::Stream& stream = streams
+                                .try_emplace(id, mock.loop, made, net::Stream::Handlers{.on_message = answer},
+                                             net::Stream::Limits{})
+                                .first->second;
+      stream.send(encode(wire::Welcome{.now = wall_clock()}));
+      stream.send(encode(wire::BusList{}));
+      if (streams.size() == 2) streams.at(1).send(encode(wire::Offer{}));
+    };
+    listeners.emplace_back(mock.loop, net::Address{"127.0.0.1", 0}, mock.credentials.tls(Role::gateway, name),
+                           accept);
+    mock.site->nodes.push_back({id, name, Role::gateway, "", "", "127.0.0.1", listeners.back().port()});
+  }
+  mock.site->settings.deadline = 10s;
+  std::optional<Slot> served;
+  const Subscription subscription(
+      mock.loop, mock.site, mock.credentials.tls(Role::viewer, "viewer"),
+      {.first_gateway = "gateway-1", .from_slot = slot},
+      {.on_estimate = [&](const Estimate& estimate) { served = served.value_or(estimate.slot); }});
+  ASSERT_TRUE(mock.run_until([&] { return served.has_value(); }));
+  EXPECT_EQ(served, slot);
+}
+
+TEST(UsualAge, OneRecordInFiftyIsLaterAndASpikeMovesItByOneStep) {
+  UsualAge usual(60ms);
+  std::minstd_rand random(1);  // NOLINT(*-msc*)
+  int later = 0;
+  for (int record = 0; record < 6000; ++record) {
+    const Duration age = 30ms + Duration(random() % 8000);
+    later += record >= 1000 && age > usual.value() ? 1 : 0;
+    usual.note(age);
+  }
+  EXPECT_NEAR(later, 100, 5);
+  usual.note(240ms);
+  EXPECT_LT(usual.value(), 40ms);
 }
 
 // The next estimate comes while a handler is at work, and another correction has been read before it.

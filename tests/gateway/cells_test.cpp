@@ -322,10 +322,41 @@ TEST_F(Cells, ResumingSendsOnlyTheCellsAndVersionsThatAreLacking) {
   EXPECT_EQ(client.corrections.size(), 2);
 }
 
-TEST_F(Cells, APreviewIsHandedOverOnlyIfItIsWhatWasDecided) {
+TEST_F(Cells, ASmallPieceTakesOneWrite) {
   const wire::Filter few{.all_buses = false, .buses = {model.network.buses[7].number}};
-  const std::array<Client*, 2> plain{&subscribe({}), &subscribe({few})};
-  const std::array<Client*, 2> ahead{&subscribe(wire::WantPreviews{}), &subscribe(wire::WantPreviews{{few}})};
+  const Client& client = subscribe(wire::WantPreviews{{few}});
+  for (CellId cell = 1; cell <= cell_count; ++cell) propose(cell, cells_start);
+  decide({1, 2, 3}, cells_start);
+  EXPECT_EQ(std::tuple(client.previews, client.pieces, client.firsts.size()), std::tuple(0, 1, 1U));
+}
+
+TEST_F(Cells, AQuietStandbySpeaksOfOneSlotInSevenUnlessItIsAsked) {
+  Client& standby = clients.emplace_back(holdings, wire::Want{});
+  standby.subscriber.on_message(encode(wire::WantOnTerms{.terms = {.quiet = true}}));
+  Slot slot = cells_start;
+  decide({1, 2, 3}, slot);
+  standby.reports.clear();
+  while (slot < cells_start + 28) decide({1, 2, 3}, ++slot);
+  EXPECT_EQ(standby.reports.size(), 4);
+
+  standby.subscriber.on_message(encode(wire::Attend{slot + 4}));
+  standby.read(now);
+  EXPECT_EQ(standby.reports.back().slot, slot);
+  for (int count = 0; count < 3; ++count) {
+    decide({1, 2, 3}, ++slot);
+    EXPECT_EQ(standby.reports.back().slot, slot);
+  }
+  standby.reports.clear();
+  for (int count = 0; count < 7; ++count) decide({1, 2, 3}, ++slot);
+  EXPECT_EQ(standby.reports.size(), 1);
+}
+
+TEST_F(Cells, APreviewIsHandedOverOnlyIfItIsWhatWasDecided) {
+  wire::Filter most{.all_buses = false};
+  for (const grid::Bus& bus : model.network.buses | std::views::drop(7)) most.buses.push_back(bus.number);
+  const std::array<Client*, 2> plain{&subscribe({}), &subscribe({most})};
+  const std::array<Client*, 2> ahead{&subscribe(wire::WantPreviews{}),
+                                     &subscribe(wire::WantPreviews{{most}})};
   const auto propose_all = [&](Slot slot) {
     for (CellId cell = 1; cell <= cell_count; ++cell) propose(cell, slot);
   };

@@ -42,7 +42,8 @@ Instant GatewayClock::now(Instant machine_time, Duration steady) const {
   // Once its link is gone, it may have put its clock right unheard.
   const bool is_heard = trusted != samples_.end() && steady - trusted->second.taken <= 2 * sample_life;
   const Duration own = is_heard ? trusted->second.offset : machine_time.time_since_epoch() - steady;
-  std::vector offsets{own};
+  thread_local std::vector<Duration> offsets;  // This is called several times for each message.
+  offsets.assign(1, own);
   for (const auto& [gateway, sample] : samples_) offsets.push_back(sample.offset);
   std::ranges::sort(offsets);
   // Of two middle ones the earlier counts: late skips do less harm than false ones. But it can't be

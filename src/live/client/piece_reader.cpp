@@ -6,6 +6,18 @@
 #include "estimation/finding_names.hpp"
 
 namespace meridian::client {
+namespace {
+
+// Lets a container make its element from a function's result, with no move.
+template <class Make>
+struct InPlace {
+  Make make;
+  operator std::invoke_result_t<Make>() const { return make(); }  // NOLINT(*-explicit-*)
+};
+template <class Make>
+InPlace(Make) -> InPlace<Make>;
+
+}  // namespace
 
 void PieceReader::add(wire::Plan plan) {
   if (plan.cells.empty()) throw Malformed("a plan has no cell");
@@ -56,22 +68,31 @@ void PieceReader::add(wire::Names names) {
   }
 }
 
-std::vector<wire::NamedFinding> PieceReader::Known::name(std::span<const estimation::Finding> findings,
-                                                         CellId cell) {
+[[gnu::flatten]] std::vector<wire::NamedFinding> PieceReader::Known::name(
+    std::span<const estimation::Finding> findings, CellId cell) {
   const std::vector<Name*> found = names.of(findings);
-  std::vector<wire::NamedFinding> named(findings.size());
+  std::vector<wire::NamedFinding> named;
+  named.reserve(findings.size());
   for (std::size_t i = 0; i < findings.size(); ++i) {
     const Name& name = *found[i];
+    const estimation::Finding& finding = findings[i];
     if (name.size == Name::unknown) throw Malformed("a finding has come without its name");
-    wire::NamedFinding& one = named[i];
-    one.subject = findings[i].subject;
-    one.verdict = findings[i].verdict;
-    one.reason = findings[i].reason;
-    one.station = name.station;
-    one.cell = cell;
-    one.name.append(name.size == Name::too_long ? long_names.at(one.subject, findings[i].index)
-                                                : std::string_view(name.text.data(), name.size));
-    if (one.subject == estimation::Subject::zero_injection) one.name = name_at_bus(findings[i], one.name);
+    // A copy of a fixed length, cut short afterwards, takes no call and no branch.
+    const auto make = [&] {
+      return wire::NamedFinding{finding.subject,
+                                finding.verdict,
+                                finding.reason,
+                                name.station,
+                                {name.text.data(), name.text.size()},
+                                cell};
+    };
+    std::string& text = named.emplace_back(InPlace{make}).name;
+    if (name.size == Name::too_long) {
+      text = long_names.at(finding.subject, finding.index);
+    } else {
+      text.erase(name.size);
+    }
+    if (finding.subject == estimation::Subject::zero_injection) text = name_at_bus(finding, text);
   }
   return named;
 }

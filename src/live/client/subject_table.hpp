@@ -23,15 +23,20 @@ class SubjectTable {
   // Each finding's value. They are all on their way into the cache at once.
   std::vector<Value*> of(std::span<const estimation::Finding> findings) {
     std::vector<Value*> values(findings.size());
+    std::uint64_t last_key = 0;
     for (std::size_t i = 0; i < findings.size(); ++i) {
-      values[i] = &at(findings[i].subject, findings[i].index);
+      const std::uint64_t key = wire::Names::key_of(findings[i].subject, findings[i].index);
+      values[i] = i > 0 && key / page_size == last_key / page_size
+                      ? values[i - 1] - last_key % page_size + key % page_size
+                      : &at(findings[i].subject, findings[i].index);
+      last_key = key;
       prefetch_bytes(values[i], 1);
     }
     return values;
   }
 
  private:
-  static constexpr std::size_t page_size = 128;
+  static constexpr std::size_t page_size = 1024;
   struct Hash {
     std::size_t operator()(std::uint64_t page) const { return page * 0x9E37'79B9'7F4A'7C15ULL >> 40; }
   };

@@ -12,6 +12,7 @@
 #include "client/patience.hpp"
 #include "client/piece_reader.hpp"
 #include "client/roster.hpp"
+#include "client/usual_age.hpp"
 
 namespace meridian::client {
 namespace {
@@ -49,6 +50,7 @@ constexpr Duration future_max = 2s;
 // A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
 constexpr Duration step_back_waited_max = 12s;
 constexpr std::size_t reports_max = 64;
+constexpr Slot records_attended = 4;  // After one that is later than usual.
 // The first to answer may have missed a change. By the last of these, the others have said what they know.
 constexpr int refusals_to_end = 3;
 constexpr Duration second_opinion_wait = 5s;  // For one that has been dialled and is slow to answer.
@@ -121,6 +123,8 @@ class Subscription::Links {
     bool has_planned = false;
     bool is_prompt = false;         // Its last word met no long queue, so our own link has room.
     std::size_t preview_bytes = 0;  // Of its last.
+    bool is_quiet = false;          // As a standby, it speaks of every slot only when it is asked to.
+    Slot attends_until = 0;
   };
 
   Handlers marking_unproven(Handlers handlers) {
@@ -224,7 +228,7 @@ class Subscription::Links {
       case wire::TimeUnproven::kind:
         return on_unproven_time(link, decode<wire::TimeUnproven>(message).now);
       case wire::Offer::kind:
-        return on_offer(link);
+        return on_offer(link, decode<wire::Offer>(message));
       case wire::GatewayTime::kind:
         return sample_clock(link, decode<wire::GatewayTime>(message).now);
       case wire::SkippedCells::kind:
@@ -303,9 +307,16 @@ class Subscription::Links {
     return was_served_ && refused_at_changes_ != roster_.changes_known();
   }
 
-  void on_offer(Link& link) {
+  void on_offer(Link& link, const wire::Offer& offer) {
     if (!link.welcomed || std::exchange(link.has_offered, true)) return;
-    link.channel->send(encode(wire::WantPreviews{{options_.filter, options_.cells, is_resuming()}}));
+    const wire::Want want{options_.filter, options_.cells, is_resuming()};
+    if (offer.protocol < wire::Offer::with_terms) {
+      link.channel->send(encode(wire::WantPreviews{want}));
+    } else {
+      // Many depend on a relay.
+      link.is_quiet = interval_ < wire::WantOnTerms::quiet_interval && !options_.for_relay;
+      link.channel->send(encode(wire::WantOnTerms{want, {.previews = true, .quiet = link.is_quiet}}));
+    }
     advance();
   }
 
@@ -437,6 +448,7 @@ class Subscription::Links {
     excuse_own_pause(steady);
     timer_due_ = Duration::max();
     pause_to_count_ = pause_counted_max;
+    timer_fired_ = steady;
     for (Link& link : links_) {
       const Duration limit = link.welcomed ? silence_max : welcome_wait;
       if (link.channel && link.channel->is_open() && steady - link.last_heard > limit) give_up(link);
@@ -564,7 +576,7 @@ class Subscription::Links {
     reached_back_ = false;
     for (Link& link : links_) {
       link.reports.clear();
-      link.offered = 0;
+      link.offered = link.attends_until = 0;
     }
     subscribe_again();
   }
@@ -592,6 +604,7 @@ class Subscription::Links {
     const Duration steady = net::steady_clock();
     if (merger_.next_slot() != slot_before) {
       stuck_since_ = steady;
+      if (slot_before) usual_age_.note(release_time - site_->settings.rate.time_of(*slot_before));
       if (reading) last_read_ = steady;  // Handlers may have taken long.
       if (sender != nullptr) note_completion(slot_before.value_or(0), *sender, steady);
     }
@@ -602,9 +615,26 @@ class Subscription::Links {
     const Duration race_due = steer(until_overdue, steady);
     Duration sleep = std::clamp<Duration>(release_due - time, 1ms, tick_interval);
     sleep = std::min({sleep, until_overdue > 0ms ? until_overdue : search_tick_interval, race_due - steady});
-    if (timer_due_ <= steady + sleep) return;
+    const Duration until_unusual = until_overdue - expected_age_ + usual_age_.value();
+    if (until_unusual > 0ms) sleep = std::min(sleep, until_unusual);
+    if (until_unusual <= 0ms || active_ != home_) alert_standbys();
+    // A timer for a record that has come would wake the thread for nothing.
+    const bool puts_off = merger_.next_slot() != slot_before && timer_due_ > steady &&
+                          steady + sleep <= timer_fired_ + tick_interval;
+    if (timer_due_ <= steady + sleep && !puts_off) return;
     timer_due_ = steady + sleep;
     timer_.start_in(sleep);
+  }
+
+  // A standby's word of every slot would cost both ends as much as a small record does. It is needed only
+  // when the record that is due is later than usual, and to see that a former gateway has caught up.
+  void alert_standbys() {
+    const std::optional<Slot> slot = merger_.next_slot();
+    for (Link& link : links_) {
+      if (!slot || !link.is_quiet || link.subscribed || link.attends_until > *slot) continue;
+      link.attends_until = *slot + records_attended * options_.filter.every;
+      link.channel->send(encode(wire::Attend{link.attends_until}));
+    }
   }
 
   [[nodiscard]] bool offers_more(const Report& report) const {
@@ -673,11 +703,15 @@ class Subscription::Links {
 
   void note_completion(Slot slot, Link& sender, Duration steady) {
     Duration word = sender.last_heard;
+    bool may_be_untold = false;
     for (const Link& link : links_) {
-      if (!link.reports.empty() && link.reports.front().slot == slot)
+      if (!link.reports.empty() && link.reports.front().slot == slot) {
         word = std::min(word, link.reports.front().heard);
+      } else {
+        may_be_untold |= link.is_quiet && !link.subscribed && link.attends_until <= slot;
+      }
     }
-    grace_.note_lag(sender.last_heard - word);
+    if (!may_be_untold) grace_.note_lag(sender.last_heard - word);
     if (home_ == nullptr) home_ = active_;
     active_ = &sender;
     if (home_ != nullptr) return_home(slot, steady);
@@ -773,6 +807,7 @@ class Subscription::Links {
   Duration interval_ = site_->settings.rate.time_of(options_.filter.every).time_since_epoch();
   Duration expected_age_ = wire::expected_age(site_->settings.wait, site_->settings.hop);
   Grace grace_{interval_};
+  UsualAge usual_age_{expected_age_};
   // Half of the time between a punctual record and its deadline is left for the standby.
   Duration stall_span_ =
       std::clamp<Duration>((site_->settings.deadline - expected_age_) / 2, Grace::least, 100ms);
@@ -805,7 +840,7 @@ class Subscription::Links {
   std::optional<Duration> began_offset_;  // The time at which it began less the steady time.
   bool catching_up_ = options_.from_slot > 0;
   bool reached_back_ = false;
-  Duration timer_due_ = started_;
+  Duration timer_due_ = started_, timer_fired_ = started_;
   Duration pause_to_count_{};  // What is left of pause_counted_max since the timer last fired.
   net::Timer timer_;
 };

@@ -5,6 +5,7 @@
 namespace meridian::gateway {
 
 void Admissions::add(node::Peer peer, ByteView message) {
+  if (kind_of(message) == wire::Attend::kind) return;  // It is repeated for as long as it matters.
   const bool follows = kind_of(message) == wire::Start::kind || kind_of(message) == wire::Unsubscribe::kind;
   const auto [entry, is_new] = waiting_.try_emplace(peer);
   if (is_new) order_.push_back(peer);

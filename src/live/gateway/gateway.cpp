@@ -342,7 +342,7 @@ class Gateway final : public node::Node {
     outlet.send(make_welcome(holdings_.site->settings, now));
     if (!has_had_decision_ && !host_.time_is_proven()) outlet.send(wire::TimeUnproven{now});
     for (const SharedBytes& list : gateway_lists()) outlet.send(list);
-    outlet.send(wire::Offer{});
+    outlet.send(wire::Offer{wire::Offer::with_terms});
   }
 
   [[nodiscard]] std::vector<SharedBytes> gateway_lists() const {
@@ -453,6 +453,7 @@ class Gateway final : public node::Node {
     flush(false);
     if (gathering_since_) host_.wake_by(*gathering_since_ + gathering_max);
     if (!all_sent) retry(now);
+    count_verdicts();
   }
 
   void send_gathered(Instant now) {
@@ -496,10 +497,18 @@ class Gateway final : public node::Node {
       cell.counts = estimate->counts();
       // Where the groups' gateways count the verdicts, whole seconds will do for the status.
       if (groups_count_ && slot % rate().per_second != 0) continue;
-      station_use_.add(estimate->catalogue()->model(), estimate->cell(), *cell.last_estimate,
-                       estimate->findings(), !groups_count_);
+      uncounted_.push_back(estimate);
     }
     return sequence.next_slot() != slot_before || sequence.next_correction() != correction_before;
+  }
+
+  // A storm's estimate has thousands, so this comes after the subscribers.
+  void count_verdicts() {
+    for (const PublicationPtr& estimate : uncounted_) {
+      station_use_.add(estimate->catalogue()->model(), estimate->cell(), rate().time_of(estimate->slot()),
+                       estimate->findings(), !groups_count_);
+    }
+    uncounted_.clear();
   }
 
   // Time has stepped back, so the slots skipped so far lie in the future. Subscribers resume by their own
@@ -526,6 +535,7 @@ class Gateway final : public node::Node {
   std::map<node::Peer, Subscriber> subscribers_;
   Admissions admissions_;
   StationUse station_use_{host_};
+  std::vector<PublicationPtr> uncounted_;
   std::uint32_t announcements_ = 0;
   bool groups_count_ = false;
   bool has_backlog_ = false;

@@ -19,10 +19,27 @@ constexpr Duration corrected_within = 16s;
 // After a former cell's last correction, and before clients and relays stop asking for that cell.
 constexpr Duration former_cell_given_up = 12s;
 
+std::optional<wire::WantOnTerms> read_want(ByteView message) {
+  switch (kind_of(message)) {
+    case wire::Want::kind:
+      return {{decode<wire::Want>(message)}};
+    case wire::WantPreviews::kind:
+      return {{decode<wire::WantPreviews>(message), {.previews = true}}};
+    case wire::WantOnTerms::kind:
+      return decode<wire::WantOnTerms>(message);
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace
 
 void Subscriber::on_message(ByteView message) {
   const std::uint8_t kind = kind_of(message);
+  if (kind == wire::Attend::kind) {
+    attends_until_ = decode<wire::Attend>(message).until_slot;
+    return send_progress();
+  }
   running_ = false;
   cursors_.clear();
   replaced_.clear();
@@ -36,11 +53,12 @@ void Subscriber::on_message(ByteView message) {
     if (current_) start(decode<wire::Start>(message));
     return;
   }
-  takes_previews_ = kind == wire::WantPreviews::kind;
-  const int protocol = takes_previews_ || kind == wire::Want::kind ? 2 : 1;
+  std::optional<wire::WantOnTerms> wanted = read_want(message);
+  const int protocol = wanted ? 2 : 1;
   if (std::exchange(protocol_, protocol) != protocol) current_.reset();
-  if (protocol == 2) {
-    adopt(takes_previews_ ? wire::Want(decode<wire::WantPreviews>(message)) : decode<wire::Want>(message));
+  terms_ = wanted ? wanted->terms : Terms{};
+  if (wanted) {
+    adopt(std::move(wanted->want));
     return;
   }
   if (holdings_.catalogues.serves) {
@@ -314,13 +332,15 @@ bool Subscriber::send(const Publication& estimate, wire::Mark mark) {
 void Subscriber::send_preview(const Publication& proposal) {
   const auto cursor = cursors_.find(proposal.cell());
   const auto known = std::ranges::find(known_, proposal.catalogue(), &Known::catalogue);
-  if (!takes_previews_ || takes_many_cells() || cursor == cursors_.end() ||
+  if (!terms_.previews || takes_many_cells() || cursor == cursors_.end() ||
       !cursor->second.awaits(proposal.slot()) || known == known_.end() ||
       !known->plan->cells.contains(proposal.cell()) || !proposal.is_compact() || !has_room()) {
     return;
   }
-  // One packet gains nothing by going ahead, and its confirmation would be a second write.
-  if (!want_.filter.findings && known->plan->cells.at(proposal.cell()).rows.size() < previewed_rows_least)
+  // A confirmation is a second write, and the votes wait while previews are written. Only the pieces that
+  // take longest to travel and to decode are worth that.
+  const std::size_t cell_rows = proposal.catalogue()->model().cells.buses_of(proposal.cell()).size();
+  if (known->plan->cells.at(proposal.cell()).rows.size() < std::max(previewed_rows_least, cell_rows / 2))
     return;
   // Those of slots that were skipped.
   std::erase_if(previewed_, [&](const auto& entry) {
@@ -537,7 +557,12 @@ void Subscriber::send_progress() {
   // The last report may have been under another `every`.
   const Slot next = (reported_ / every + 1) * every;
   const Slot slot = (released_until(next) - 1) / every * every;
-  if (slot <= reported_ || outlet_.queued_bytes() > 0) return;
+  Slot pause = 1;
+  if (terms_.quiet && next >= attends_until_)
+    pause = std::max(pause, holdings_.site->settings.rate.slots_in(wire::WantOnTerms::quiet_interval));
+  // Each subscriber has its own phase, so that no timestamp pays for all the words.
+  const Slot phase = static_cast<Slot>(number_) % pause;
+  if ((slot + phase) / pause <= (reported_ + phase) / pause || outlet_.queued_bytes() > 0) return;
   wire::Progress progress{reported_ = slot};
   wire::SkippedCells skipped;
   for (const CellId cell : current_->selection.cells) {

@@ -62,6 +62,8 @@ class Subscriber final : private Cursor::Sink {
   void prepare_for(const CataloguePtr& coming, const CataloguePtr& present);
 
  private:
+  using Terms = wire::WantOnTerms::Terms;
+
   struct Known {
     CataloguePtr catalogue;
     FeedPlanPtr plan;
@@ -122,10 +124,11 @@ class Subscriber final : private Cursor::Sink {
   std::map<CellId, Slot> left_at_;  // Cells that had its buses, and may still correct them.
   std::map<CellId, Slot> kept_until_;
   std::set<Slot> told_missed_;  // In protocol 1, which can't name them.
-  bool takes_previews_ = false;
+  Terms terms_;
   std::map<std::pair<Slot, CellId>, Digest> previewed_;
   Slot completed_until_ = 0;  // If it takes many cells.
   Slot reported_ = 0;
+  Slot attends_until_ = 0;
   Slot reported_holding_ = 0;
   // Protocol 1 has one order, so only one cursor sends first records, and it last changed at this slot.
   CellId serving_ = 1;

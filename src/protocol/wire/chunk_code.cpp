@@ -411,14 +411,14 @@ std::vector<estimation::Finding> decode_findings(ByteView bytes, bool for_older_
   Reader in(bytes);
   const auto groups = in.read<std::vector<FindingGroup>>();
   GolombReader& reader = scratch_of_thread().reader;
-  reader.reset(in);
+  with_best_instructions([&] { reader.reset(in); });
   std::vector<estimation::Finding> findings;
   findings.reserve(reader.numbers_left());
   std::vector<std::uint32_t> gaps;
   for (const FindingGroup& group : groups) {
     if (group.count > reader.numbers_left()) throw Malformed("findings are cut short");
     gaps.resize(group.count);
-    reader.get(gaps, fixed_order(group.order));
+    with_best_instructions([&] { reader.get(gaps, fixed_order(group.order)); });
     const bool is_unmetered =
         group.subject == estimation::Subject::branch && group.reason == estimation::Reason::no_frame;
     if ((is_unmetered || group.reason == estimation::Reason::tap_moved) && !for_older_readers) continue;

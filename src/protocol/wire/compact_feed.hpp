@@ -1,7 +1,7 @@
 #pragma once
 
-// Protocol 2, between a gateway and a subscriber that has taken up its Offer. Estimates come cell by cell,
-// in the bytes that the replica made. The welcome, the time, the list of gateways, refusals, missed
+// Protocols 2 and 3, between a gateway and a subscriber that has taken up its Offer. Estimates come cell by
+// cell, in the bytes that the replica made. The welcome, the time, the list of gateways, refusals, missed
 // corrections and Unsubscribe are as in protocol 1, and so is the delivery of an estimate of format 1.
 // These messages name a model by its `older_hash`. docs/use/subscribing.md is the reference.
 
@@ -12,6 +12,7 @@ namespace meridian::wire {
 // From the gateway, after its first list of gateways and before its first time.
 struct Offer {
   static constexpr std::uint8_t kind = 0x8B;
+  static constexpr std::uint32_t with_terms = 3;
   std::uint32_t protocol = 2;  // The highest that it speaks.
   MERIDIAN_FIELDS(protocol)
 };
@@ -28,6 +29,30 @@ struct Want {
 // The same, from a subscriber that also takes a Preview and a Confirmation in place of a Piece.
 struct WantPreviews : Want {
   static constexpr std::uint8_t kind = 0x95;
+};
+
+// Protocol 3 is protocol 2 with this in place of a Want, and the messages that it speaks of.
+struct WantOnTerms {
+  static constexpr std::uint8_t kind = 0x9F;
+  // A quiet standby hears of Progress this often, and of every slot only after an Attend.
+  static constexpr Duration quiet_interval = 125ms;
+
+  struct Terms {
+    bool previews = false;
+    bool quiet = false;
+    MERIDIAN_FIELDS(previews, quiet)
+  };
+
+  Want want;
+  Terms terms;
+  MERIDIAN_FIELDS(want, terms)
+};
+
+// To a quiet standby: say what you have now, and then each slot before this one.
+struct Attend {
+  static constexpr std::uint8_t kind = 0xF0;
+  Slot until_slot = 0;
+  MERIDIAN_FIELDS(until_slot)
 };
 
 struct Start {

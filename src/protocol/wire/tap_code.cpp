@@ -3,6 +3,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/best_instructions.hpp"
 #include "base/prefetch.hpp"
 #include "wire/golomb.hpp"
 #include "wire/layout.hpp"
@@ -113,12 +114,15 @@ void decode_taps(const TapLayout& layout, ByteView bytes, std::span<TapSetting> 
   Reader in(bytes);
   const std::array orders{in.read<std::int8_t>(), in.read<std::int8_t>()};
   thread_local GolombReader reader;
-  reader.reset(in);
-  for (std::size_t column = 0; column < columns.size(); ++column)
-    reader.get(std::span(columns[column]).first(count), tap_order(orders[column], layout));
+  with_best_instructions([&] {
+    reader.reset(in);
+    for (std::size_t column = 0; column < columns.size(); ++column)
+      reader.get(std::span(columns[column]).first(count), tap_order(orders[column], layout));
+  });
   for (std::size_t i = 0; i < count; ++i) {
     if (layout.rows[i] < 0 || columns[0][i] == 0) continue;
-    const auto value_of = [step = 1.0 / (1U << layout.step_bits[i])](std::uint32_t number) {
+    const auto step = std::bit_cast<double>((std::uint64_t{1023} - layout.step_bits[i]) << 52);  // 2^-bits.
+    const auto value_of = [step](std::uint32_t number) {
       return static_cast<std::int32_t>(unfold_sign(number)) * step;
     };
     settings[layout.rows[i]] = {layout.ratios[i] * (1 + value_of(columns[0][i] - 1)),

@@ -5,8 +5,9 @@
 namespace meridian::estimation {
 
 std::string name_at_bus(const Finding& finding, std::string_view number_or_name) {
-  const std::size_t start = number_or_name.find_last_not_of("0123456789") + 1;
-  return fmt::format("{}{}", names_a_bus(finding) ? "bus " : "ZI", number_or_name.substr(start));
+  std::size_t start = number_or_name.size();
+  while (start > 0 && number_or_name[start - 1] >= '0' && number_or_name[start - 1] <= '9') --start;
+  return std::string(names_a_bus(finding) ? "bus " : "ZI").append(number_or_name.substr(start));
 }
 
 FindingName name_of(const grid::Model& model, const Finding& finding) {
