@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "gateway/selection.hpp"
 #include "net/run_on.hpp"
 
 namespace meridian::bench {
@@ -40,14 +39,6 @@ void choose_filter(const grid::Model& model, Dice dice, bool few_buses, client::
     for (int i = 0; i < count; ++i) buses.insert(any_bus(dice(3, i)).number);
     options.filter = {.all_buses = false, .buses = {buses.begin(), buses.end()}, .findings = kind < 0.6};
   }
-}
-
-// Whether it can be left to find its group's gateways.
-bool fits_a_group(const site::Site& site, const gateway::BusFinder& finder, const client::Options& options) {
-  const std::vector<CellId> cells = finder.select(options.filter, options.cells).cells;
-  const site::GroupId group = site.grouping.group_of(cells.front());
-  return group != 0 && std::ranges::count(site.nodes, group, &site::NodeSpec::group) > 0 &&
-         std::ranges::all_of(cells, [&](CellId cell) { return site.grouping.group_of(cell) == group; });
 }
 
 }  // namespace
@@ -172,7 +163,6 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
   const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
   std::vector<NodeId> gateways = site->nodes_with(Role::gateway);
   std::erase_if(gateways, [&](NodeId id) { return site->find_node(id)->group != 0; });
-  const gateway::BusFinder finder(*site->models.front().model);
   std::vector<std::map<int, client::Options>> by_thread(threads_.size());
   for (int number = options.part - 1; number < options.subscribers; number += options.parts) {
     ++subscribers_;
@@ -182,7 +172,8 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
       choose_filter(*site->models.front().model, Dice(site->settings.seed)(number), options.few_buses,
                     subscription);
     }
-    if (fits_a_group(*site, finder, subscription)) subscription.first_gateway.clear();
+    // It is left to find the groups' gateways.
+    if (std::ranges::any_of(site->nodes, &site::NodeSpec::group)) subscription.first_gateway.clear();
     by_thread[number < options.judges ? 0 : 1 + number / options.parts % shared].emplace(number,
                                                                                          subscription);
   }

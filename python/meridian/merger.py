@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 
 from . import wire
 from .pieces import Part, join
@@ -16,6 +16,8 @@ LONE_SKIP_LEAD_S = 0.022
 OWN_SKIP_LEAD_S = 0.016
 CORRECTION_SPAN_S = 15
 NONE_WANTED = 2**32 - 1  # In place of a version, for a timestamp at which another cell had the buses.
+
+Within = Callable[[int], bool]  # Which cells a question is about.
 
 
 class Merger:
@@ -60,17 +62,31 @@ class Merger:
         if slot >= (self.next_slot or 0):
             self._coming_cells[slot] = cells
 
-    def estimates_held(self, slot: int) -> int:
-        """For how many cells it has the first version of a slot that is still to be handed over."""
-        return sum((slot, 1, cell) in self._waiting for cell in self.cells)
+    def cells_at(self, slot: int) -> list[int]:
+        first = max((first for first in self._coming_cells if first <= slot), default=None)
+        return self.cells if first is None else self._coming_cells[first]
 
-    def lacks_a_cell(self, slot: int, but: Collection[int]) -> bool:
-        return any(cell not in but and (slot, 1, cell) not in self._waiting for cell in self.cells)
+    def first_lacking(self, within: Within) -> int | None:
+        """The first slot for which it awaits one of these cells."""
+        if (slot := self.next_slot) is None:
+            return None
+        while cells := list(filter(within, self.cells_at(slot))):
+            if any((slot, 1, cell) not in self._waiting for cell in cells):
+                return slot
+            slot += self._every
+        return None
 
-    def has_skip_of_a_cell(self, slot: int, but: Collection[int]) -> bool:
+    def estimates_held(self, slot: int, within: Within) -> int:
+        """For how many of these cells it has the first version of a slot that is still to be handed over."""
+        return sum(within(cell) and (slot, 1, cell) in self._waiting for cell in self.cells_at(slot))
+
+    def lacks_a_cell(self, slot: int, within: Within) -> bool:
+        return any(within(cell) and (slot, 1, cell) not in self._waiting for cell in self.cells_at(slot))
+
+    def has_skip_of_a_cell(self, slot: int, within: Within) -> bool:
         """Of one that it lacks."""
         cells = {skip.cell for skip in self._skips if skip.slot <= slot < skip.until_slot}
-        return any(cell not in but and (slot, 1, cell) not in self._waiting for cell in cells)
+        return any(within(cell) and (slot, 1, cell) not in self._waiting for cell in cells)
 
     def add_missed(self, cell: int, slot: int, version: int) -> None:
         self.missed_corrections += version == 0  # Nobody knows which.
@@ -82,11 +98,18 @@ class Merger:
 
     def cells_needed(self) -> set[int]:
         """What a cell estimated before a new cut is still corrected."""
-        return {*self.cells, *filter(self._versions_of, self._versions)}
+        oldest = (self.next_slot or 0) - self._every - CORRECTION_SPAN_S * self._rate
+        former = (cell for cell, versions in self._versions.items() if next(reversed(versions), -1) >= oldest)
+        return {*self.cells, *former}
 
-    def request(self) -> bytes:
-        """What to ask of a gateway, so that it goes on from here."""
-        held = {cell: self._versions_of(cell) for cell in sorted(self.cells_needed()) if self.next_slot}
+    def request(self, within: Within = lambda _: True) -> bytes:
+        """What to ask of a gateway, so that it goes on from here.
+
+        If none of the cells is its own, another's place shows it which timestamps were skipped.
+        """
+        needed = sorted(self.cells_needed())
+        cells = list(filter(within, needed)) or self.cells[:1]
+        held = {cell: self._versions_of(cell) for cell in cells if self.next_slot}
         places = []
         for cell, versions in held.items():
             slot = self.next_slot or 0
@@ -111,10 +134,16 @@ class Merger:
             self.start_at(part.estimate.slot)
         self._waiting.setdefault((part.estimate.slot, part.estimate.version, part.cell), part)
 
-    def release(self, now_s: float, may_give_up: bool, sources: int = 2) -> Estimate | Skipped | None:
+    def release(
+        self,
+        now_s: float,
+        may_give_up: bool,
+        prospects: Callable[[int], tuple[bool, int]] = lambda _: (False, 2),
+    ) -> Estimate | Skipped | None:
         """The next first record, if it is due. `may_give_up` allows a skip in the client's own name.
 
-        A gateway's skip is passed on at once only if all `sources` have sent it.
+        `prospects` says whether a cell's records are still being read, which puts off such a skip, and how
+        many gateways may have it. A gateway's skip is passed on at once only if all of those have sent it.
         """
         slot = self.next_slot
         if slot is None:
@@ -131,7 +160,8 @@ class Merger:
         skipped = []
         for cell in cells:
             if (slot, 1, cell) not in self._waiting:
-                if not (skip := self._skip_due(slot, cell, now_s, may_give_up, sources)):
+                is_reading, sources = prospects(cell)
+                if not (skip := self._skip_due(slot, cell, now_s, may_give_up and not is_reading, sources)):
                     return None
                 skipped.append(skip)
         self.next_slot = slot + self._every

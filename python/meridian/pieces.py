@@ -48,6 +48,7 @@ class TapPlan(NamedTuple):
 class Plan:
     cell_count: int
     cells: dict[int, CellPlan]
+    cells_wanted: tuple[int, ...] = ()  # With those that come on other stripes' links.
     names: dict[tuple[int, int], tuple[int | None, str]] = field(default_factory=dict)
     taps: dict[int, TapPlan] = field(default_factory=dict)  # By cell.
 
@@ -84,6 +85,16 @@ class PieceReader:
     def __init__(self, with_findings: bool) -> None:
         self.plans: dict[str, Plan] = {}  # By model.
         self._with_findings = with_findings
+        self._wanted: dict[bytes, tuple[int, ...]] = {}  # For the next plan.
+
+    def add_wanted_cells(self, read: Reader) -> dict[int, int]:
+        """Returns each cell's stripe."""
+        (model,) = read.take("32s")
+        stripes = dict(read.array("<u2,<u2").tolist())
+        if not all(0 < stripe <= cell for cell, stripe in stripes.items()):
+            raise ValueError("a cell is in no stripe")
+        self._wanted = {model: tuple(stripes)}
+        return stripes
 
     def add_plan(self, read: Reader) -> Plan:
         model, cell_count = read.take("<32sH")
@@ -97,7 +108,8 @@ class PieceReader:
             ]
             decoder = ChunkDecoder([layout for _, layout in chunks], len(numbers)) if chunks else None
             plan.cells[cell] = CellPlan(numbers, positions[:own_count], [one for one, _ in chunks], decoder)
-        if not plan.cells:
+        plan.cells_wanted = self._wanted.get(model, tuple(plan.cells))
+        if not plan.cells_wanted:
             raise ValueError("a plan has no cell")
         self.plans.pop(model.hex(), None)
         self.plans[model.hex()] = plan
@@ -185,7 +197,7 @@ class PieceReader:
             ratio, shift = taps.decoder.decode(added[1:])
             estimate = replace(
                 estimate, transformers=taps.transformers, ratio=ratio, shift=shift, stepped=taps.stepped)
-        return Part(estimate, own.positions if plan.cell_count > 1 else None, tuple(plan.cells))
+        return Part(estimate, own.positions if plan.cell_count > 1 else None, plan.cells_wanted)
 
 
 def _read_section(read: Reader, revision: int) -> Section:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import random
 import time
 
@@ -32,6 +33,10 @@ class Roster:
         self._has_dialled = False
         self.needed: set[int] = set()  # Only gateways with all these cells are offered. 0 is the whole grid.
 
+    def copy(self) -> Roster:
+        """One that knows as much, and goes its own way."""
+        return copy.deepcopy(self)
+
     def __len__(self) -> int:
         return len(self._covering())
 
@@ -39,7 +44,7 @@ class Roster:
         return [one for one in self._in_turn if not one.cells or one.cells >= self.needed]
 
     def _goes_first(self, gateway: Gateway) -> bool:
-        if self._first and not self._has_dialled:
+        if not self._has_dialled and any(one.name == self._first for one in self._covering()):
             return gateway.name == self._first
         rest = self._rests.get(gateway)
         is_preferred = bool(gateway.cells) or gateway.name == self._first

@@ -1,104 +1,23 @@
-"""Follows the feed from whichever gateway delivers."""
+"""Follows the feed from whichever gateways deliver."""
 
 from __future__ import annotations
 
-import logging
-import math
 import selectors
-import ssl
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
-from typing import NamedTuple
+from dataclasses import replace
 
-import numpy as np
-from numpy.typing import NDArray
-
-from . import wire
-from .grace import Grace
-from .link import Link
-from .merger import Merger
-from .patience import Patience
-from .pieces import Part, PieceReader
+from .feed import Feed
 from .records import Estimate, Skipped
-from .roster import Roster
-from .site import Gateway, Site
-from .wire import Filter, Kind
+from .site import Site
+from .stripe import LINKS_IN_CALM, TICK_S, Stripe
+from .wire import ALL_CELLS, NO_CELL, Filter
 
-LINKS_IN_CALM = 2
-LINKS_MAX = 4
-SILENCE_MAX_S = 1.5  # A gateway speaks four times a second.
-FIRST_CHOICE_GRACE_S = 0.3
 FIRST_RECORD_WAIT_S = 2.0
-READING_SPAN_S = 0.008  # Records may still be on their way this long after the last one.
-CATCHING_UP_SPAN_S = 0.5  # And this long while it works off a backlog that a gateway has said it holds.
-STUCK_MAX_S = 2.0  # Later records alone don't keep it waiting for longer: gateways have dropped that one.
-CLOCK_SAMPLE_LIFE_S = 2.0
-LOWER_CLOCK_SPAN_S = 1.0  # A clock that goes back is followed within two of these.
-TRAVEL_MAX_S = 0.015  # A gateway's clock reads behind by as long as its messages take to come.
 STEERING_PAUSE_MAX_S = 0.08
-TRIAL_S = 1.0  # What a gateway is given to show that it has estimates.
-HANDSHAKE_TRIAL_S = 4.0  # In a crowd, giving up a handshake wastes what the gateway has spent on it.
-HANDSHAKE_MAX_S = 10.0  # Also for the welcome: to dial a busy gateway again would add to its work.
-CONNECT_MAX_S = 1.5  # A fresh attempt gets through a healed network sooner than TCP's retries do.
-SHARING_S = 2.0  # Two gateways that each lack other cells are both taken, or every record would need a race.
-RETURN_INTERVAL_S = 2.0  # Between steps back from gateways of the whole grid to its group's.
-ELSEWHERE_HEEDED_S = 20.0  # By then a new cut has come, and the old cells' last corrections.
-STALL_MAX_S = 0.1
-# Past the deadline it is most likely we who are behind, and a second copy would add to that.
-LATE_GRACE_LEAST_S = 1.0
-LATE_STALL_S = 0.4
-HOME_PAUSE_LEAST_S, HOME_PAUSE_MAX_S, SHORT_STAY_S = 0.1, 32.0, 0.5
-FUTURE_MAX_S = 2.0
-# A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
-STEP_BACK_WAITED_MAX_S = 12.0
-REPORTS_MAX = 64
-# The first to answer may have missed a change. By the last of these, the others have said what they know.
-REFUSALS_TO_END = 3
-SECOND_OPINION_WAIT_S = 5.0  # For one that has been dialled and is slow to answer.
-TICK_S = 0.004
 CREDENTIAL_LOOK_S = 0.25
 BUNDLE_LOOK_S = 1.0
-
-log = logging.getLogger("meridian")
-
-
-class Report(NamedTuple):
-    """What a standby has of a slot."""
-
-    estimates: int  # Of how many cells.
-    skipped_cells: list[int]  # If it has only some, and has said which.
-    heard: float
-
-
-@dataclass(eq=False)
-class Source:
-    """One of the links, and what has been said on it."""
-
-    link: Link | None = None
-    on_trial_since: float = 0  # When it last had news, or was first in a position to.
-    reasons: list[str] | None = None  # None until the welcome.
-    has_offered: bool = False
-    subscribed: bool = False
-    reader: PieceReader = field(default_factory=lambda: PieceReader(True))
-    reports: dict[int, Report] = field(default_factory=dict)  # By slot.
-    offered: int = 0  # The newest slot that it has said it has an estimate for.
-    skipped_cells: list[int] = field(default_factory=list)  # For its next report.
-    shares_until: float = 0
-    is_prompt: bool = False  # Its last word met no long queue, so our own link has room.
-    named_missed: bool = False  # Its next count of missed corrections is of those.
-    bus: NDArray[np.int32] = field(default_factory=lambda: np.empty(0, np.int32))
-    clock_offset_s: float | None = None  # The gateway's time less our steady clock.
-    clock_sampled: float = 0
-    lower_clock: tuple[float, float] | None = None  # The best offset since, and when the first came.
-    tls: ssl.SSLContext | None = None  # As it was dialled.
-    changes_known: int | None = None
-    of_groups: list[Gateway] = field(default_factory=list)  # For its next list of gateways.
-
-    @property
-    def is_of_a_group(self) -> bool:
-        return self.link is not None and bool(self.link.gateway.cells)
 
 
 class Subscription:
@@ -107,6 +26,7 @@ class Subscription:
     It takes the feed from one gateway, while another stands by and says when it has each timestamp. If the
     first is then behind, the second is asked too, and whichever completes a record becomes the active one.
     If neither has estimates, it goes through the rest.
+    On a site with groups of cells, it does all that for each group's cells, with that group's gateways.
     With `two_gateways` it always takes the first of two copies.
 
     Later versions, and first ones that come after a skip, go only to `on_correction`. All work but looking up
@@ -124,47 +44,13 @@ class Subscription:
     ) -> None:
         if not site.gateways or first_gateway not in (None, *(gateway.name for gateway in site.gateways)):
             raise ValueError(f"the site has no gateway {first_gateway or ''}".strip())
-        self._site = site
-        self._tls = site.tls()  # Raises if there is no credential.
-        self._tls_written = self._files_written()
-        self._wanted = wanted
-        self._two_gateways = two_gateways
-        self._merger = Merger(site.frames_per_second, site.deadline_s, wanted.every, on_correction)
-        self._roster = Roster(site, first_gateway)
-        # Only a gateway can say which cells have a list of buses.
-        self._roster.needed = set(wanted.cells or ([] if wanted.buses or wanted.areas else [0]))
-        self._first_gateway = first_gateway
-        self._next_return = self._elsewhere_until = 0.0
-        self._sources = [Source() for _ in range(LINKS_MAX)]
-        self._active = self._sources[0]
-        self._expected_age_s = site.deadline_s
-        self._corrections = on_correction is not None
-        self._patience = Patience()
-        self._sender: Source | None = None  # The last to bring an estimate that the next record needs.
+        self._feed = Feed(site, wanted, on_correction, two_gateways, first_gateway)
+        self._merger = self._feed.merger
+        self._stripes: dict[int, Stripe] = {}
+        self._reading: set[Stripe] = set()  # Those whose records may be on their way.
         self._started: float | None = None
-        self._last_read = 0.0
-        self._overdue = False
-        self._before_search: list[Link | None] = []  # Until the next news.
-        self._interval_s = wanted.every / site.frames_per_second
-        self._grace = Grace(self._interval_s)
-        self._lacking_since = math.inf  # What a standby has; and no part of the due record has come since.
-        self._raced_until: float | None = None  # While a race lasts: how far its copies are counted.
-        self._home: Source | None = None  # Where it goes back to after a race.
-        self._at_home = self._came_home = 0.0
-        self._home_pause_s = HOME_PAUSE_LEAST_S
-        self._last_news = self._last_search = self._steered = 0.0
-        self._polled = 0.0  # Silence counts only up to the last look at the sockets.
-        self._catching_up = False
-        self._stuck_since = 0.0  # The record that is due has been late, and awaited, since then.
-        self._next_credential_look = self._last_bundle_look = 0.0
+        self._steered = self._next_credential_look = self._last_bundle_look = 0.0
         self._returned = 0.0  # When the caller was last given a record.
-        # A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
-        self._was_served = False
-        self._refusers: set[str] = set()
-        self._refused_at_changes: int | None = None  # How many the best informed of them knew of.
-        self._refusals = 0  # By those that knew as many.
-        self._first_refused = 0.0
-        self._unconfirmed_offset_s: float | None = None  # The time at which it began less the steady time.
 
     @property
     def missed_corrections(self) -> int:
@@ -183,517 +69,104 @@ class Subscription:
     def __next__(self) -> Estimate | Skipped:
         """Raises Refused if the filter names a bus or area that the model lacks."""
         if self._started is None:
-            self._started = self._last_news = time.monotonic()
+            self._started = time.monotonic()
+            self._keep_stripes(self._first_stripes())
+        for stripe in self._stripes.values():
+            stripe.note_return(time.monotonic() - self._returned)
         # The caller may have been away for long, so nothing is given up before the sockets have been read.
-        idle, wait_s, self._stuck_since = False, 0.0, time.monotonic()
-        if self._catching_up:
-            self._last_read = min(self._last_read + time.monotonic() - self._returned, time.monotonic())
-        while not (record := self._release(idle)):
+        wait_s = 0.0
+        while not (record := self._release(may_give_up=wait_s > 0)):
             if wait_s:  # Not before the sockets have been read, or the active gateway would seem behind.
                 wait_s = min(wait_s, self._steer(time.monotonic() - self._started))
             self._serve_links(wait_s)
             wait_s = TICK_S
-            idle = not self._awaits_records()
-        if self._sender:
-            self._note_completion(record.slot, self._sender, time.monotonic())
-        self._sender = None
+            self._reading = {stripe for stripe in self._stripes.values() if stripe.awaits_records()}
+        for stripe in self._stripes.values():
+            stripe.take_stock()
         # A slow reader never waits. And a race must not go on while the caller is away.
-        if time.monotonic() - self._steered > STEERING_PAUSE_MAX_S or self._raced_until is not None:
+        is_racing = any(stripe.is_racing for stripe in self._stripes.values())
+        if time.monotonic() - self._steered > STEERING_PAUSE_MAX_S or is_racing:
             self._steer(time.monotonic() - self._started)
         self._returned = time.monotonic()
-        is_overdue = self._latest_s() > record.time.timestamp() + self._site.deadline_s
+        is_overdue = self._feed.latest_s() > record.time.timestamp() + self._feed.site.deadline_s
         return replace(record, overdue=True) if is_overdue and isinstance(record, Estimate) else record
 
     def close(self) -> None:
-        for source in self._sources:
-            self._hang_up(source)
-
-    def _awaits_records(self) -> bool:
-        """A timestamp that is past its deadline loses nothing by a longer wait, if a gateway has it."""
-        slot = self._merger.next_slot or math.inf
-        is_late = self._now_s() > slot / self._site.frames_per_second + self._site.deadline_s
-        if is_late and not self._catching_up and any(one.offered >= slot for one in self._linked()):
-            self._catching_up, self._last_read = True, time.monotonic()
-        self._catching_up &= is_late
-        span_s = CATCHING_UP_SPAN_S if self._catching_up else READING_SPAN_S
-        steady = time.monotonic()
-        if not is_late:
-            self._stuck_since = steady
-        return steady - self._last_read <= span_s and steady - self._stuck_since < STUCK_MAX_S
+        for stripe in self._stripes.values():
+            stripe.close()
 
     def _release(self, may_give_up: bool) -> Estimate | Skipped | None:
-        self._leave_a_false_start()
-        return self._merger.release(self._now_s(), may_give_up, self._sources_of_next())
+        self._feed.leave_a_false_start()
+        return self._merger.release(self._feed.now_s(), may_give_up, self._prospects)
 
-    def _now_s(self) -> float:
-        """This machine's clock, held to the median of it and the gateways': no one clock causes skips."""
-        steady = time.monotonic()
-        offsets = [s.clock_offset_s for s in self._sources if s.clock_offset_s is not None]
-        own = time.time() - steady
-        median = sorted([own, *offsets])[len(offsets) // 2]
-        return steady + min(max(own, median), median + TRAVEL_MAX_S)
-
-    def _latest_s(self) -> float:
-        """Of two clocks the later: a gateway's seems behind to a subscriber that reads it late."""
-        clocks = sum(one.clock_offset_s is not None for one in self._sources)
-        return max(time.time(), self._now_s()) if clocks < 2 else self._now_s()
-
-    def _linked(self) -> list[Source]:
-        return [source for source in self._sources if source.link]
-
-    def _hang_up(self, source: Source, cause: object = None) -> None:
-        if source.link:
-            source.link.socket.close()
-            last_slot = math.ceil((self._now_s() + FUTURE_MAX_S) * self._site.frames_per_second)
-            self._merger.drop_skips_after(source.link.gateway.name, last_slot)
-            if cause:
-                self._roster.note_failure(source.link.gateway)
-                log.warning("%s: %s", source.link.gateway.name, cause)
-        source.link, source.reasons, source.has_offered, source.subscribed = None, None, False, False
-        source.offered, source.skipped_cells, source.named_missed = 0, [], False
-        source.changes_known, source.of_groups = None, []
-        if source is self._home:
-            self._home = None
-        source.reports.clear()
-
-    def _taken(self) -> list[Gateway]:
-        return [source.link.gateway for source in self._sources if source.link]
-
-    def _dial(self, source: Source, gateway: Gateway | None) -> None:
-        source.on_trial_since = time.monotonic()
-        if gateway is None:
-            return
-        try:
-            source.tls = self._latest_tls()
-            source.link = Link(gateway, source.tls)
-        except OSError as error:
-            self._roster.note_failure(gateway)
-            log.warning("%s: %s", gateway.name, error)
-
-    def _is_dialled(self, source: Source) -> bool:
-        try:
-            return source.link is not None and source.link.try_to_dial()
-        except OSError as error:
-            self._hang_up(source, error)
-            return False
+    def _prospects(self, cell: int) -> tuple[bool, int]:
+        carrier = self._stripes.get(self._feed.stripe_of(cell))
+        if carrier is None:
+            return bool(self._reading), LINKS_IN_CALM
+        return carrier in self._reading, carrier.sources_of_next()
 
     def _serve_links(self, wait_s: float) -> None:
         with selectors.PollSelector() as selector:
-            for source in self._sources:
-                if self._is_dialled(source) and source.link:
-                    writing = selectors.EVENT_WRITE if source.link.wants_to_write() else 0
-                    selector.register(source.link.socket, selectors.EVENT_READ | writing, source)
-            self._polled = time.monotonic()
+            for stripe in self._stripes.values():
+                stripe.register(selector)
+            self._feed.polled = time.monotonic()
             ready = selector.select(wait_s)
         for key, _ in ready:
-            try:
-                for message in key.data.link.serve():
-                    self._require_admitted(key.data.link, key.data.changes_known)
-                    self._on_message(key.data, wire.Reader(message))
-                    if not key.data.link:
-                        break
-            except (OSError, *wire.MALFORMED) as error:
-                self._hang_up(key.data, error)
+            stripe, source = key.data
+            stripe.serve(source)
 
-    def _require_admitted(self, link: Link, changes_known: int | None) -> None:
-        """Before each message, as the one before may have revoked it."""
-        if not self._roster.admits(link.gateway, link.serial):
-            raise ConnectionError("it has left the roster, or its certificate has been revoked")
-        if changes_known is not None and self._roster.is_of_an_earlier_epoch(changes_known):
-            raise ConnectionError("it is of the site as it was before a restore")
+    def _first_stripes(self) -> set[int]:
+        """Any gateway can say which cells have a list of buses."""
+        wanted = self._feed.wanted
+        if not self._feed.is_striped:
+            return {ALL_CELLS}
+        groups = [gateway.cells for gateway in self._feed.site.gateways if gateway.cells]
+        if wanted.cells:
+            groups = [cells for cells in groups if not cells.isdisjoint(wanted.cells)]
+        elif wanted.buses or wanted.areas:
+            groups = []
+        return {min(cells) for cells in groups} or {NO_CELL}
 
-    def _on_message(self, source: Source, read: wire.Reader) -> None:
-        match read.kind:
-            case Kind.WELCOME:
-                protocol, rate, expected_age_us, _deadline_us, now_us = read.take("<IIqqq")
-                if (protocol, rate) != (wire.PROTOCOL, self._site.frames_per_second):
-                    raise wire.Refused(f"the gateway speaks protocol {protocol} at {rate} frames a second")
-                source.reasons = [read.text() for _ in range(read.count())]
-                source.on_trial_since = time.monotonic()
-                self._expected_age_s = expected_age_us / 1e6
-                if time.monotonic() - source.clock_sampled > CLOCK_SAMPLE_LIFE_S:
-                    source.clock_offset_s = None  # It may have been put right while it wasn't heard.
-                self._sample_clock(source, now_us)
-            case Kind.TIME:
-                self._sample_clock(source, *read.take("<q"))
-            case Kind.TIME_UNPROVEN:
-                # Skips of the future can't be taken back. A feed that begins too early only jumps ahead.
-                if read.take("<q")[0] / 1e6 >= time.time() + FUTURE_MAX_S:
-                    source.clock_offset_s = None
-                    raise ConnectionError("its clock is ahead of ours, and no station has borne it out")
-            case Kind.OFFER:
-                self._on_offer(source)
-            case Kind.PLAN:
-                plan = source.reader.add_plan(read)
-                if not self._merger.last_estimate:
-                    self._merger.cells = list(plan.cells)
-            case Kind.MODEL_USED:
-                slot, model = read.take("<q32s")
-                self._merger.await_cells_from(slot, list(source.reader.plans[model.hex()].cells))
-            case Kind.TAP_PLAN:
-                source.reader.add_taps(read)
-            case Kind.TAP_STEPS:
-                source.reader.add_tap_steps(read)
-            case Kind.NAMES:
-                source.reader.add_names(read)
-            case Kind.PIECE:
-                part = source.reader.read(read, self._site.frames_per_second, source.reasons or [])
-                if part.estimate.version == 1:
-                    self._merger.await_cells_from(part.estimate.slot, list(part.cells_wanted))
-                self._on_estimate(source, part)
-            case Kind.PROGRESS:
-                slot, estimates = read.take("<qH")
-                if estimates:
-                    source.offered = slot
-                    self._note_news(source, slot)
-                age_s = self._now_s() - slot / self._site.frames_per_second
-                source.is_prompt = age_s < self._expected_age_s + self._stall_s() / 4
-                if len(source.reports) < REPORTS_MAX:
-                    source.reports[slot] = Report(estimates, source.skipped_cells, time.monotonic())
-                source.skipped_cells = []
-            case Kind.SKIPPED_CELLS:
-                source.skipped_cells = read.array("<u2").tolist()
-            case Kind.HOLDING:
-                self._note_news(source, *read.take("<q"))
-            case Kind.BUS_LIST:
-                source.bus = read.array("<i4")
-            case Kind.DELIVERY:
-                estimate = read.estimate(self._site.frames_per_second, source.reasons or [], source.bus)
-                self._on_estimate(source, Part(estimate))
-            case Kind.SKIP | Kind.CELL_SKIP:
-                cell = read.take("<H")[0] if read.kind == Kind.CELL_SKIP else 1
-                slot, until_slot = read.take("<qq")
-                self._was_served = True
-                self._note_reading(until_slot - 1)
-                self._merger.add(wire.Skip(slot, until_slot, read.text(), read.text(), cell))
-            case Kind.MISSED_VERSIONS:
-                (cell,), source.named_missed = read.take("<H"), True
-                for _ in range(read.count()):
-                    self._merger.add_missed(cell, *read.take("<qI"))
-            case Kind.MISSED_CORRECTIONS:
-                self._merger.missed_corrections += 0 if source.named_missed else read.take("<Q")[0]
-                source.named_missed = False
-            case Kind.GATEWAYS:
-                changes, gateways, revoked_serials = read.gateways()
-                source.changes_known = changes
-                self._roster.learn(changes, gateways + source.of_groups, revoked_serials)
-                source.of_groups = []
-            case Kind.GROUP_GATEWAYS:
-                source.of_groups = read.group_gateways()
-            case Kind.ELSEWHERE:
-                earlier = self._roster.needed if time.monotonic() < self._elsewhere_until else set()
-                self._roster.needed = earlier | set(read.array("<u2").tolist())
-                self._elsewhere_until = time.monotonic() + ELSEWHERE_HEEDED_S
-                if source.link:
-                    self._roster.note_failure(source.link.gateway)
-                self._hang_up(source)
-            case Kind.REFUSAL:
-                cause = read.text()
-                raise wire.Refused(cause) if self._is_last_word(source) else ConnectionError(cause)
+    def _stripes_needed(self, steady: float) -> set[int]:
+        if not self._feed.is_striped:
+            return {ALL_CELLS}
+        heeded = {stripe for stripe, until in self._feed.heeded_until.items() if until > steady}
+        needed = (heeded | set(map(self._feed.stripe_of, self._merger.cells_needed()))) - {ALL_CELLS}
+        return needed or set(self._stripes)
 
-    def _is_last_word(self, refuser: Source) -> bool:
-        """A gateway that is cut off refuses by a former model."""
-        if not refuser.link or not refuser.has_offered or refuser.changes_known is None:
-            return True
-        self._refusers.add(refuser.link.gateway.name)
-        if len(self._refusers) >= len(self._roster):
-            return True
-        if refuser.changes_known < self._roster.changes_known:
-            return False
-        if self._refused_at_changes != refuser.changes_known:
-            self._refused_at_changes, self._refusals = refuser.changes_known, 0
-        self._refusals += 1
-        if self._refusals == 1:
-            self._first_refused = time.monotonic()
-        is_awaited = any(one.changes_known is None for one in self._linked())
-        has_waited = time.monotonic() - self._first_refused > SECOND_OPINION_WAIT_S
-        return self._refusals >= REFUSALS_TO_END and (has_waited or not is_awaited)
+    def _keep_stripes(self, needed: set[int]) -> None:
+        for number in self._stripes.keys() - needed:
+            self._stripes.pop(number).leave()
+        for number in needed - self._stripes.keys():
+            self._stripes[number] = Stripe(self._feed, number)
 
-    def _on_offer(self, source: Source) -> None:
-        if source.link and source.reasons and not source.has_offered:
-            source.has_offered, source.reader = True, PieceReader(self._wanted.findings)
-            # While a refusal stands, the gateway that took the filter may be the one that is behind.
-            resuming = self._was_served and self._refused_at_changes != self._roster.changes_known
-            source.link.send(wire.want(self._wanted, self._corrections, resuming))
-
-    def _on_estimate(self, source: Source, part: Part) -> None:
-        slot, self._was_served = part.estimate.slot, True
-        # It may come before any clock shows that the feed began in the past.
-        time_s, offset_s = slot / self._site.frames_per_second, self._unconfirmed_offset_s
-        if offset_s is not None and time_s > time.monotonic() + offset_s + STEP_BACK_WAITED_MAX_S:
-            self._unconfirmed_offset_s = None
-            self._start_over(time_s)
-        if part.estimate.version == 1:
-            self._note_news(source, slot)
-            # One that comes after our own skip shows a full link, to which other gateways would only add.
-            if source.subscribed and slot <= (self._merger.next_slot or 0):
-                self._lacking_since, self._last_news = math.inf, time.monotonic()
-        self._note_reading(slot)
-        held = self._merger.estimates_held(slot)
-        self._merger.add(part)
-        if source.subscribed and slot == self._merger.next_slot and self._merger.estimates_held(slot) > held:
-            self._sender = source
-
-    def _note_news(self, source: Source, slot: int) -> None:
-        """An estimate that another gateway has delivered first still shows that this one works."""
-        age_s = self._now_s() - slot / self._site.frames_per_second
-        if slot < (self._merger.next_slot or 0) and age_s > self._site.deadline_s:
-            return
-        self._last_news = source.on_trial_since = time.monotonic()
-        if source.link in self._before_search:
-            self._patience.note_needless_search(self._last_news)
-        self._before_search = []
-        if source.link:
-            self._roster.note_service(source.link.gateway)
-
-    def _note_reading(self, slot: int) -> None:
-        """Corrections and stragglers come in streams after a cut, and must not put off a skip that is due."""
-        if slot >= (self._merger.next_slot or 0):
-            self._last_read = time.monotonic()
-
-    @staticmethod
-    def _sample_clock(source: Source, gateway_us: int) -> None:
-        """The sample that was delayed least is the largest."""
-        steady = time.monotonic()
-        offset_s = gateway_us / 1e6 - steady
-        if source.clock_offset_s is not None and offset_s < source.clock_offset_s:
-            # Messages that waited out our own pause look like a clock that went back, but are read at once.
-            best_s, since = source.lower_clock or (offset_s, steady)
-            offset_s = max(offset_s, best_s)
-            source.lower_clock = offset_s, since
-            if steady - since < LOWER_CLOCK_SPAN_S:
-                return
-        source.clock_offset_s, source.clock_sampled, source.lower_clock = offset_s, steady, None
-
-    def _sources_of_next(self) -> int:
-        """How many gateways may have more of the next slot than we do, counting those that skipped it."""
-        slot, linked = self._merger.next_slot or 0, self._linked()
-        reports = [one.reports[slot] for one in linked if not one.subscribed and slot in one.reports]
-        return max(len(linked), LINKS_IN_CALM) - sum(not self._offers_more(slot, one) for one in reports)
-
-    def _offers_more(self, slot: int, report: Report) -> bool:
-        if report.skipped_cells:
-            return self._merger.lacks_a_cell(slot, report.skipped_cells)
-        return report.estimates > self._merger.estimates_held(slot)
-
-    def _is_overdue(self, running_s: float) -> bool:
-        rate = self._site.frames_per_second
-        if running_s > FIRST_RECORD_WAIT_S and self._merger.next_slot is None:
-            self._merger.start_at(int(self._now_s() * rate))
-            self._unconfirmed_offset_s = self._now_s() - time.monotonic()
-        if self._merger.next_slot is None:
-            return running_s > FIRST_CHOICE_GRACE_S
-        # While records still come, it is we who are behind, and a second copy would only add to that.
-        starved = time.monotonic() - self._last_read > READING_SPAN_S
-        age_s = self._now_s() - self._merger.next_slot / rate
-        return starved and age_s > self._expected_age_s
-
-    def _return_from_the_future(self) -> None:
-        """After a clock that was far ahead has been put right, the next record would not be due for as long.
-
-        Estimates are repeated only on the word of two clocks.
-        """
-        rate = self._site.frames_per_second
-        limit_s = (self._merger.next_slot or 0) / rate - self._interval_s - STEP_BACK_WAITED_MAX_S
-        # Gateways' clocks also seem to step back when their messages are read late. Our own doesn't.
-        if max(self._now_s(), time.time()) >= limit_s:
-            return
-        if self._merger.last_estimate < int(self._now_s() * rate) or self._count_clocks_before(limit_s) > 1:
-            self._start_over(self._now_s())
-
-    def _leave_a_false_start(self) -> None:
-        """A feed that began with no gateway began on the word of this machine's clock, perhaps at a boot."""
-        if self._unconfirmed_offset_s is None:
-            return
-        earliest_s = time.monotonic() + self._unconfirmed_offset_s - STEP_BACK_WAITED_MAX_S
-        latest_s, behind = earliest_s + 2 * STEP_BACK_WAITED_MAX_S, self._count_clocks_before(earliest_s)
-        if self._merger.last_estimate:
-            self._unconfirmed_offset_s = None
-        elif self._now_s() > latest_s or (self._now_s() < earliest_s and behind > 1):
-            self._start_over(self._now_s())
-        elif self._count_clocks_before(latest_s) - behind > 1:
-            self._unconfirmed_offset_s = None
-
-    def _count_clocks_before(self, time_s: float) -> int:
-        steady = time.monotonic()
-        clocks = [time.time(), *(steady + s.clock_offset_s for s in self._sources if s.clock_offset_s)]
-        return sum(clock < time_s for clock in clocks)
-
-    def _start_over(self, time_s: float) -> None:
-        self._merger.start_over(round(time_s * self._site.frames_per_second))
-        if self._unconfirmed_offset_s is not None:
-            self._unconfirmed_offset_s = self._now_s() - time.monotonic()
-        for source in self._sources:
-            source.subscribed, source.offered = False, 0
-            source.reports.clear()
-
-    def _trial_end(self, source: Source) -> float:
-        if source is self._active and not self._overdue:
-            return math.inf
-        if not self._is_a_refuge(source) and not self._overdue and len(self._linked()) > LINKS_IN_CALM:
-            return time.monotonic() + HANDSHAKE_MAX_S if self._could_be_home(source) else 0
-        return source.on_trial_since + (self._interval_s + TRIAL_S if source.reasons else HANDSHAKE_TRIAL_S)
-
-    def _keep_links(self, steady: float) -> None:
-        """While no gateway has news it holds more links, and gives the one that has done least to another."""
-        # In a crowd the first handshakes take long, and more of them would take longer.
-        is_joining = (self._merger.next_slot is None and len(self._linked()) == LINKS_IN_CALM
-                      and not any(one.has_offered for one in self._sources))
-        delay_s = self._interval_s + self._patience.search_delay_s(steady)
-        searching = self._overdue and not is_joining and self._polled - self._last_news > delay_s
-        if searching:
-            self._last_search = steady
-        for source in self._sources:
-            if link := source.link:
-                patience_s = HANDSHAKE_MAX_S if link.is_connected() else CONNECT_MAX_S
-                if self._polled - link.last_heard > (SILENCE_MAX_S if source.reasons else patience_s):
-                    self._hang_up(source, "it has gone silent")
-        linked, wanted = self._linked(), LINKS_MAX if searching else LINKS_IN_CALM
-        worst = min(linked, key=self._trial_end, default=self._active)
-        surplus = len(linked) > LINKS_IN_CALM and steady - self._last_search > TRIAL_S
-        failed = len(linked) == wanted < len(self._roster) and self._polled > self._trial_end(worst)
-        if (surplus or failed) and self._patience.allows_hanging_up(steady):
-            self._patience.note_hanging_up(steady, len(self._roster) - wanted)
-            self._hang_up(worst, None if surplus else "it brings no estimates")
-            if surplus:
-                worst.clock_offset_s = None
-        for source in self._sources:
-            if not source.link and len(self._linked()) < wanted:
-                widely = searching and len(self._linked()) >= LINKS_IN_CALM
-                self._dial(source, self._roster.next_apart_from(self._taken(), widely))
-                if source.link and len(self._linked()) == LINKS_IN_CALM + 1:
-                    self._before_search = [one.link for one in self._linked() if one is not source]
-
-    def _is_a_refuge(self, source: Source) -> bool:
-        link = source.link
-        return link is not None and not link.gateway.cells and link.gateway.name != self._first_gateway
-
-    def _could_be_home(self, source: Source) -> bool:
-        age_s = self._now_s() - source.offered / self._site.frames_per_second
-        works = source is self._active or age_s < self._interval_s + self._site.deadline_s
-        return works and source.link is not None and not self._is_a_refuge(source)
-
-    def _leave_a_refuge(self, steady: float) -> None:
-        """Or every failure would leave more subscribers with the few gateways of the whole grid.
-
-        It dials a third link, and _keep_links lets go of one once that has had its trial.
-        """
-        if steady < self._next_return or not self._merger.last_estimate:
-            return
-        self._next_return = steady + RETURN_INTERVAL_S
-        if steady > self._elsewhere_until:
-            self._roster.needed = self._merger.cells_needed()
-        for source in filter(self._could_be_home, self._sources):
-            is_first = source.link and source.link.gateway.name == self._first_gateway
-            if is_first or (self._home and self._is_a_refuge(self._home)):
-                self._home = source
-        if len(self._linked()) == LINKS_IN_CALM and any(map(self._is_a_refuge, self._sources)):
-            if gateway := self._roster.next_preferred(self._taken()):
-                self._dial(next(source for source in self._sources if not source.link), gateway)
-                self._last_search = steady + self._interval_s
-
-    def _files_written(self) -> list[int]:
-        return [file.stat().st_mtime_ns for file in (self._site.credential, self._site.authority)]
-
-    def _latest_tls(self) -> ssl.SSLContext:
-        """While its files can't be loaded, as in the middle of a copy, it goes on with the one before."""
-        with suppress(OSError, ValueError):
-            if (written := self._files_written()) != self._tls_written:
-                self._tls, self._tls_written = self._site.tls(), written
-        return self._tls
-
-    def _renew_a_standby(self, steady: float) -> None:
-        """Gateways all hang up when a certificate is retired. By then one link must have its successor."""
-        if steady < self._next_credential_look or not self._active.subscribed:
-            return
-        self._next_credential_look = steady + CREDENTIAL_LOOK_S
-        standbys = [source for source in self._linked() if source is not self._active]
-        tls = self._latest_tls()
-        if standbys and all(source.tls is not tls for source in self._linked()):
-            self._hang_up(standbys[0])
+    def _may_start(self, number: int) -> bool:
+        """One stripe chooses the first timestamp, once all are ready to be asked for it."""
+        if number in (ALL_CELLS, NO_CELL) or self._merger.next_slot is not None:
+            return number != NO_CELL
+        is_lead = number == self._feed.stripe_of(self._merger.cells[0])
+        return is_lead and all(stripe.has_plan for stripe in self._stripes.values())
 
     def _look_into_the_bundle(self, steady: float) -> None:
         """After a restore, no gateway that it knows may be left to tell it of the others."""
-        if steady < max(self._last_news, self._last_bundle_look) + BUNDLE_LOOK_S:
+        last_news = min(stripe.last_news for stripe in self._stripes.values())
+        if steady < max(last_news, self._last_bundle_look) + BUNDLE_LOOK_S:
             return
         self._last_bundle_look = steady
         with suppress(OSError, ValueError):  # A new bundle may be half copied.
-            if (site := self._site.refreshed()).changes > self._roster.changes_known:
-                self._roster.learn(site.changes, site.gateways, list(site.revoked_serials))
-
-    def _note_completion(self, slot: int, sender: Source, steady: float) -> None:
-        words = [one.reports[slot].heard for one in self._sources if slot in one.reports]
-        self._grace.note_lag(steady - min(words, default=steady))
-        self._home, self._active = self._home or self._active, sender
-        self._return_home(self._home, slot, steady)
-
-    def _return_home(self, home: Source, handed_over: int, steady: float) -> None:
-        """Races alone would pile feeds up at the quickest gateway. After a short stay the pause doubles."""
-        if home is self._active:
-            self._at_home = steady
-        if self._at_home - self._came_home > self._interval_s + SHORT_STAY_S:
-            self._home_pause_s = HOME_PAUSE_LEAST_S
-        if (steady - self._at_home >= self._home_pause_s and not self._grace.is_lengthened(steady)
-                and home.offered >= handed_over - self._wanted.every):
-            self._active, self._home_pause_s = home, min(2 * self._home_pause_s, HOME_PAUSE_MAX_S)
-            self._at_home = self._came_home = steady
-
-    def _stall_s(self) -> float:
-        """Half of the time between a punctual record and its deadline is left for the standby."""
-        return min(max((self._site.deadline_s - self._expected_age_s) / 2, TICK_S), STALL_MAX_S)
-
-    def _race_time(self, source: Source, steady: float) -> float:
-        """When a standby should be asked, because it has said that it has what we lack."""
-        next_slot = self._merger.next_slot or math.inf
-        source.reports = {slot: one for slot, one in source.reports.items() if slot >= next_slot}
-        slot = next((slot for slot, one in source.reports.items() if self._offers_more(slot, one)), None)
-        if slot is None:
-            return math.inf
-        better = source.reports[slot]
-        is_late = self._now_s() - next_slot / self._site.frames_per_second > self._site.deadline_s
-        is_skipped = self._merger.has_skip_of_a_cell(slot, better.skipped_cells)
-        if is_skipped and better.skipped_cells:
-            source.shares_until = self._active.shares_until = steady + SHARING_S
-        if source.subscribed or (is_skipped and not is_late):
-            return better.heard
-        # A gateway that brings nothing of the record that is due fills no link, so no debt delays this.
-        self._lacking_since = min(self._lacking_since, steady)
-        stall_s = self._stall_s() if source.is_prompt and not is_late else LATE_STALL_S
-        grace_s = max(self._grace.at(steady), LATE_GRACE_LEAST_S if is_late else 0)
-        return min(self._lacking_since + stall_s, better.heard + grace_s)
+            if (site := self._feed.site.refreshed()).changes > self._feed.roster.changes_known:
+                self._feed.learn_gateways(site.changes, site.gateways, list(site.revoked_serials))
 
     def _steer(self, running_s: float) -> float:
         """Returns how long it is until a standby is due to be asked."""
-        steady, started = time.monotonic(), self._merger.next_slot is not None
-        self._steered = steady
-        self._return_from_the_future()
-        self._overdue = self._is_overdue(running_s)
-        self._renew_a_standby(steady)
+        steady = self._steered = time.monotonic()
+        self._feed.return_from_the_future()
+        if running_s > FIRST_RECORD_WAIT_S and self._merger.next_slot is None:
+            self._feed.begin_alone()
+        self._keep_stripes(self._stripes_needed(steady))
+        if steady >= self._next_credential_look:
+            self._next_credential_look = steady + CREDENTIAL_LOOK_S
+            for stripe in self._stripes.values():
+                stripe.renew_a_standby()
         self._look_into_the_bundle(steady)
-        self._leave_a_refuge(steady)
-        self._keep_links(steady)
-        if self._raced_until is not None:
-            self._grace.note_copies(steady - self._raced_until, steady)
-            self._raced_until = steady
-        races = {}
-        for source in (one for one in self._sources if one.has_offered):
-            races[source] = self._race_time(source, steady)
-            if started and not self._active.has_offered:
-                self._active = source
-            if races[source] <= steady and not source.subscribed and source is not self._active:
-                self._grace.note_copies(len(source.reports) * self._interval_s, steady)
-                self._lacking_since = self._raced_until = steady
-        for source, race in races.items():
-            blind = self._overdue and not started
-            wanted = source is self._active or self._two_gateways or race <= steady or blind
-            wanted |= steady < source.shares_until
-            # Before a plan it may take its buses to be in cell 1, and a group's gateway would send it away.
-            wanted &= bool(source.reader.plans) or not source.is_of_a_group
-            if source.link and wanted != source.subscribed:
-                source.subscribed = wanted
-                source.link.send(self._merger.request() if wanted else bytes([Kind.UNSUBSCRIBE]))
-                if wanted:
-                    self._last_read = steady  # It gets a moment to answer.
-        if sum(one.subscribed and steady >= one.shares_until for one in self._sources) < 2:
-            self._raced_until = None
-        return min((race - steady for race in races.values() if race > steady), default=math.inf)
+        return min(stripe.steer(self._may_start(number)) for number, stripe in self._stripes.items())

@@ -17,6 +17,8 @@ from .records import Estimate, Finding, Frequency, Island, Status
 from .site import Gateway
 
 PROTOCOL = 1
+STRIPES_PROTOCOL = 3
+ALL_CELLS, NO_CELL = 0, 0xFFFF  # In place of a stripe, which goes by the lowest cell of its group.
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 SUBJECTS = ("station", "channel", "zero injection", "branch", "breaker", "concentrator")
 VERDICTS = ("excluded", "flagged", "missing")
@@ -53,7 +55,9 @@ class Kind(enum.IntEnum):
     GROUP_GATEWAYS = 0x9C
     ELSEWHERE = 0x9D
     TAP_STEPS = 0x9E
+    WANT_ON_TERMS = 0x9F
     TIME_UNPROVEN = 0xEE
+    WANTED_CELLS = 0xF1
 
 
 class Refused(Exception):
@@ -111,8 +115,11 @@ def subscribe(wanted: Filter, corrections: bool, from_slot: int, held: Sequence[
     return bytes([Kind.SUBSCRIBE]) + fields
 
 
-def want(wanted: Filter, corrections: bool, resuming: bool) -> bytes:
-    return bytes([Kind.WANT]) + _filter(wanted, corrections) + _list("H", wanted.cells) + bytes([resuming])
+def want(wanted: Filter, corrections: bool, resuming: bool, stripe: int = ALL_CELLS) -> bytes:
+    fields = _filter(wanted, corrections) + _list("H", wanted.cells) + bytes([resuming])
+    if stripe == ALL_CELLS:
+        return bytes([Kind.WANT]) + fields
+    return bytes([Kind.WANT_ON_TERMS]) + fields + struct.pack("<??H", False, False, stripe)
 
 
 def start(from_slot: int, places: Sequence[tuple[int, int, Sequence[int]]]) -> bytes:

@@ -27,12 +27,13 @@ class Grouped:
             [one.name for one in self.site.gateways if one.cells == cells and one.name != self.relay]
             for cells in (set(), {1}, {2}))
         self.bus_in = {int(row["cell"]): int(row["bus"]) for row in read_rows(cluster.folder / "cells.csv")}
+        self.filter, self.options = Filter(buses=[self.bus_in[2]]), ("--buses", self.bus_in[2])
         self.pythons = []
         self.stopping = False
         self.thread = threading.Thread(target=self._follow)
 
     def _follow(self):
-        with Subscription(self.site, Filter(buses=[self.bus_in[2]])) as feed:
+        with Subscription(self.site, self.filter) as feed:
             while not self.stopping:
                 self.pythons.append(next(feed))
 
@@ -41,7 +42,7 @@ class Grouped:
 
     def follow_in_both_languages(self):
         self.thread.start()
-        self.watch = self.cluster.watch("--buses", self.bus_in[2])
+        self.watch = self.cluster.watch(*self.options)
         self.await_more()
 
     def await_more(self):
@@ -49,11 +50,15 @@ class Grouped:
         wait_for(lambda: sum(isinstance(one, Estimate) for one in self.pythons[count:]) > RATE, "Python's")
         self.watch.next(lambda record: slot_of(record) >= self.pythons[count + RATE].slot)
 
-    def expect_no_gap_or_repeat(self):
-        self.await_more()
+    def expect_consecutive_slots(self):
         watched = [record for record in self.watch.records() if "time" in record]
         for slots in [one.slot for one in self.pythons], [slot_of(record) for record in watched]:
             assert slots == list(range(slots[0], slots[0] + len(slots)))
+        return watched
+
+    def expect_no_gap_or_repeat(self):
+        self.await_more()
+        watched = self.expect_consecutive_slots()
         assert all(list(one.bus) == [self.bus_in[2]] for one in self.pythons if isinstance(one, Estimate))
         assert all(len(record["buses"]) == 1 for record in watched if record["type"] == "estimate")
 
@@ -113,3 +118,44 @@ def test_subscribers_follow_their_buses_into_another_group(grouped, tmp_path):
     assert [cell["cell"] for cell in after["cells"]] == [1]
     cluster.kill(*grouped.of_2)
     grouped.expect_no_gap_or_repeat()
+
+
+def test_the_whole_grid_comes_in_stripes_that_fail_over_and_follow_a_new_cut(grouped, tmp_path):
+    cluster = grouped.cluster
+    own_feeds = {kind: grouped.subscribers(getattr(grouped, kind)) for kind in ("of_1", "of_2")}
+    through_one = cluster.watch("--gateway", grouped.whole[0])
+    through_one.next()
+    grouped.filter, grouped.options = Filter(), ()
+    grouped.follow_in_both_languages()
+    wait_for(lambda: all(grouped.subscribers(getattr(grouped, kind)) >= count + 2
+                         for kind, count in own_feeds.items()), "a stripe of each at each group's gateways")
+
+    cluster.kill(*grouped.of_2)
+    grouped.await_more()
+    cluster.start(*grouped.of_2)
+    cluster.wait_ready()
+    before = grouped.watch.next()
+    cluster.run("model export", tmp_path / "model")
+    cut = tmp_path / "model" / "cells.csv"
+    write_rows(cut, [row | {"cell": 3 - int(row["cell"])} for row in read_rows(cut)])
+    cluster.run("model stage", tmp_path / "model", "exchanged")
+    cluster.run("model activate", "exchanged")
+    after = grouped.watch.next(lambda record: record["model"] != before["model"])
+    through_one.next(lambda record: slot_of(record) > slot_of(after) + RATE)
+
+    def whole(records):
+        return {slot_of(one): one["digest"] for one in records
+                if one.get("type") == "estimate" and len(one["buses"]) == 300}
+
+    digests = whole(through_one.records())
+    cluster.kill(*grouped.whole, grouped.relay, grouped.of_1[0])
+    grouped.await_more()
+    grouped.expect_consecutive_slots()
+    assert len(grouped.watch.next()["buses"]) == 300
+    pythons = {one.slot: one.digest for one in grouped.pythons
+               if isinstance(one, Estimate) and len(one.bus) == 300}
+    for striped in whole(grouped.watch.records()), pythons:
+        common = striped.keys() & digests.keys()
+        assert min(common) < slot_of(before) and max(common) > slot_of(after)
+        assert all(striped[slot] == digests[slot] for slot in common)
+        assert max(striped) > max(digests)

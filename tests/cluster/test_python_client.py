@@ -196,7 +196,8 @@ def test_a_stream_of_old_records_does_not_put_off_its_own_skip(make_cluster, mon
     def read_the_same_skip(_wait_s):
         assert next(turns) < 1000
         time.sleep(0.001)
-        feed._on_message(feed._active, Reader(struct.pack("<BqqI1sI", Kind.SKIP, 1, 2, 1, b"g", 0)))
+        stripe, = feed._stripes.values()
+        stripe.on_message(stripe._active, Reader(struct.pack("<BqqI1sI", Kind.SKIP, 1, 2, 1, b"g", 0)))
 
     with Subscription(Site.load(make_cluster().folder)) as feed:
         monkeypatch.setattr(feed, "_serve_links", read_the_same_skip)

@@ -45,15 +45,38 @@ void Merger::reach_back(CellId cell) {
     versions_[cell][slot] = 0;
 }
 
-bool Merger::lacks_a_cell(Slot slot, std::span<const CellId> but) const {
-  return std::ranges::any_of(cells_, [&](CellId cell) {
-    return std::ranges::count(but, cell) == 0 && !waiting_.contains({slot, 1, cell});
+const std::vector<CellId>& Merger::cells_at(Slot slot) const {
+  const auto later = coming_cells_.upper_bound(slot);
+  return later == coming_cells_.begin() ? cells_ : std::prev(later)->second;
+}
+
+std::set<CellId> Merger::cells_needed() const {
+  std::set<CellId> needed(cells_.begin(), cells_.end());
+  for (const std::vector<CellId>& cells : std::views::values(coming_cells_))
+    needed.insert(cells.begin(), cells.end());
+  for (const auto& [cell, held] : versions_) {
+    if (held.lower_bound(oldest_corrected()) != held.end()) needed.insert(cell);
+  }
+  return needed;
+}
+
+std::optional<Slot> Merger::first_lacking(const Within& within) const {
+  if (!next_slot_) return std::nullopt;
+  for (Slot slot = *next_slot_; std::ranges::any_of(cells_at(slot), std::cref(within)); slot += every_) {
+    if (lacks_a_cell(slot, within)) return slot;
+  }
+  return std::nullopt;
+}
+
+bool Merger::lacks_a_cell(Slot slot, const Within& within) const {
+  return std::ranges::any_of(cells_at(slot), [&](CellId cell) {
+    return within(cell) && !waiting_.contains({slot, 1, cell});
   });
 }
 
-bool Merger::has_skip_of_a_cell(Slot slot, std::span<const CellId> but) const {
+bool Merger::has_skip_of_a_cell(Slot slot, const Within& within) const {
   for (const auto& [cell, by_source] : skips_) {
-    if (std::ranges::count(but, cell) > 0 || waiting_.contains({slot, 1, cell})) continue;
+    if (!within(cell) || waiting_.contains({slot, 1, cell})) continue;
     for (const auto& [source, skips] : by_source) {
       if (const auto next = skips.upper_bound(slot); next != skips.end() && next->second.slot <= slot)
         return true;
@@ -98,16 +121,19 @@ const std::vector<CellId>& Merger::cells_due() const {
   return found != cells_by_model_.end() ? found->second : cells_;
 }
 
-std::size_t Merger::estimates_held(Slot slot) const {
-  return std::distance(waiting_.lower_bound({slot, 1, 0}), waiting_.lower_bound({slot, 2, 0}));
+std::size_t Merger::estimates_held(Slot slot, const Within& within) const {
+  return std::count_if(waiting_.lower_bound({slot, 1, 0}), waiting_.lower_bound({slot, 2, 0}),
+                       [&](const auto& held) { return within(std::get<CellId>(held.first)); });
 }
+
+Slot Merger::oldest_corrected() const { return *next_slot_ - every_ - rate_.slots_in(correction_span); }
 
 std::vector<std::uint32_t> Merger::versions_of(CellId cell) const {
   const auto found = versions_.find(cell);
   if (found == versions_.end()) return {};
   std::vector<std::uint32_t> versions;
   const auto& held = found->second;
-  const auto oldest = held.lower_bound(*next_slot_ - every_ - rate_.slots_in(correction_span));
+  const auto oldest = held.lower_bound(oldest_corrected());
   for (Slot slot = oldest == held.end() ? *next_slot_ : oldest->first; slot < *next_slot_; slot += every_) {
     const auto version = held.find(slot);
     versions.push_back(version != held.end() ? version->second : wire::Start::none_wanted);
@@ -132,6 +158,17 @@ wire::Start Merger::start() const {
       start.places.push_back({cell, *next_slot_, std::move(versions)});
   }
   return start;
+}
+
+wire::Start Merger::start(const Within& within) const {
+  wire::Start own = start();
+  const auto is_foreign = [&](const wire::Start::Place& place) { return !within(place.cell); };
+  if (std::ranges::all_of(own.places, is_foreign)) {
+    own.places.resize(std::min<std::size_t>(own.places.size(), 1));
+  } else {
+    std::erase_if(own.places, is_foreign);
+  }
+  return own;
 }
 
 void Merger::add(Estimate estimate) {
@@ -193,7 +230,7 @@ void Merger::drop_skips_after(const std::string& source, Slot slot) {
   }
 }
 
-Instant Merger::release(Instant now, bool may_give_up, const std::function<std::size_t(Slot)>& sources) {
+Instant Merger::release(Instant now, const Prospects& prospects) {
   while (next_slot_) {
     while (!waiting_.empty() && waiting_.begin()->second.slot < *next_slot_) {
       release_correction(waiting_.extract(waiting_.begin()).mapped());
@@ -209,10 +246,11 @@ Instant Merger::release(Instant now, bool may_give_up, const std::function<std::
     for (const CellId cell : cells) {
       if (waiting_.contains({*next_slot_, 1, cell})) continue;
       if (const auto skips = skips_due(cell); !skips.empty()) {
-        if (!is_past && now < deadline - lone_skip_lead && skips.size() < sources(*next_slot_))
+        if (!is_past && now < deadline - lone_skip_lead &&
+            skips.size() < prospects.sources(*next_slot_, cell))
           return deadline - lone_skip_lead;
         skipped.push_back({.cell = cell, .by = skips.front()->by, .skip_reason = skips.front()->reason});
-      } else if (may_give_up && now >= deadline - own_skip_lead) {
+      } else if (now >= deadline - own_skip_lead && prospects.may_give_up(cell)) {
         skipped.push_back({.cell = cell, .by = "client", .skip_reason = "no gateway answered in time"});
       } else {
         return deadline - own_skip_lead;

@@ -12,6 +12,16 @@ namespace meridian::client {
 // order, and corrections without repeats.
 class Merger {
  public:
+  using Within = std::function<bool(CellId)>;  // Which cells a question is about.
+
+  // What may still come of a cell that is lacking.
+  struct Prospects {
+    // Allows a skip in the client's own name. Withhold it while the cell's records are still being read.
+    std::function<bool(CellId)> may_give_up;
+    // A skip is passed on at once only if as many have sent it as may have that slot.
+    std::function<std::size_t(Slot, CellId)> sources = [](Slot, CellId) { return 2; };
+  };
+
   Merger(SlotRate rate, Duration deadline, const wire::Filter& filter, Handlers handlers,
          std::function<Instant()> clock = wall_clock);
 
@@ -24,18 +34,24 @@ class Merger {
   void await_cells(const Digest& model, const std::vector<CellId>& cells);
   // The same, but the timestamps before this one keep theirs.
   void await_cells_from(Slot slot, const Digest& model, const std::vector<CellId>& cells);
-  // For how many cells it has the first version of a slot that is still to be handed over.
-  [[nodiscard]] std::size_t estimates_held(Slot slot) const;
-  // Whether it lacks one of them that isn't among these.
-  [[nodiscard]] bool lacks_a_cell(Slot slot, std::span<const CellId> but) const;
-  // Whether a gateway has skipped one of them that it lacks, and that isn't among these.
-  [[nodiscard]] bool has_skip_of_a_cell(Slot slot, std::span<const CellId> but) const;
+  [[nodiscard]] const std::vector<CellId>& cells_at(Slot slot) const;
+  // Those that it awaits, soon will, or did so lately that they may still be corrected.
+  [[nodiscard]] std::set<CellId> cells_needed() const;
+  // The first slot for which it awaits one of these cells. Nothing if it has no such slot.
+  [[nodiscard]] std::optional<Slot> first_lacking(const Within& within) const;
+  // For how many of them it has the first version of a slot that is still to be handed over.
+  [[nodiscard]] std::size_t estimates_held(Slot slot, const Within& within) const;
+  [[nodiscard]] bool lacks_a_cell(Slot slot, const Within& within) const;
+  // Whether a gateway has skipped one that it lacks.
+  [[nodiscard]] bool has_skip_of_a_cell(Slot slot, const Within& within) const;
   // For a relay, whose subscribers may hold the timestamps before its first. It asks for those as if it
   // had skipped them, and so gets each version or is told of it.
   void reach_back(CellId cell);
 
   // What to ask of a gateway, so that it goes on from here.
   [[nodiscard]] wire::Start start() const;
+  // The same for a stripe. If it has no place of its own, another's shows which timestamps were skipped.
+  [[nodiscard]] wire::Start start(const Within& within) const;
 
   void add(Estimate estimate);  // Of one cell.
   void add(const std::string& source, wire::Skip skip, CellId cell = 1);
@@ -45,17 +61,17 @@ class Merger {
   // Its skips of timestamps after this one were made by a clock that was ahead, which it may have put right.
   void drop_skips_after(const std::string& source, Slot slot);
 
-  // Calls the handlers with all that is due. `may_give_up` allows skips in the client's own name; withhold
-  // it while records are still being read. A skip is passed on at once only if as many have sent it as
-  // `sources` says may have that slot. Returns when to call again.
-  Instant release(
-      Instant now, bool may_give_up,
-      const std::function<std::size_t(Slot)>& sources = [](Slot) { return 2; });
+  // Calls the handlers with all that is due. Returns when to call again.
+  Instant release(Instant now, const Prospects& prospects);
+  Instant release(Instant now, bool may_give_up) {
+    return release(now, Prospects{[may_give_up](CellId) { return may_give_up; }});
+  }
 
  private:
   using Key = std::tuple<Slot, std::uint32_t, CellId>;  // With the version.
 
   [[nodiscard]] Slot subscribed_from(Slot slot) const { return (slot + every_ - 1) / every_ * every_; }
+  [[nodiscard]] Slot oldest_corrected() const;
   [[nodiscard]] std::vector<std::uint32_t> versions_of(CellId cell) const;
   [[nodiscard]] std::vector<const wire::Skip*> skips_due(CellId cell);
   [[nodiscard]] const std::vector<CellId>& cells_due() const;

@@ -19,8 +19,9 @@ InPlace(Make) -> InPlace<Make>;
 
 }  // namespace
 
+void PieceReader::add(const wire::WantedCells& wanted) { wanted_ = wanted; }
+
 void PieceReader::add(wire::Plan plan) {
-  if (plan.cells.empty()) throw Malformed("a plan has no cell");
   Known known{plan.model, plan.cell_count};
   for (wire::CellPlan& cell : plan.cells) {
     if (cell.positions.size() != cell.numbers.size() || cell.own_count > cell.numbers.size())
@@ -31,6 +32,12 @@ void PieceReader::add(wire::Plan plan) {
                            share(std::span(cell.positions).first(cell.own_count)),
                            share(std::span(cell.positions).subspan(cell.own_count))});
   }
+  if (wanted_ && wanted_->model == plan.model) {
+    for (const wire::WantedCells::Entry& entry : wanted_->entries) known.of_all_stripes.push_back(entry.cell);
+  } else {
+    known.of_all_stripes = known.cell_ids;
+  }
+  if (known.of_all_stripes.empty()) throw Malformed("a plan has no cell");
   std::erase_if(known_, [&](const Known& one) { return one.model == plan.model; });
   known_.push_back(std::move(known));
   if (known_.size() > wire::Plan::kept) known_.pop_front();
@@ -128,7 +135,7 @@ std::size_t PieceReader::Known::index_of(CellId cell) const {
 }
 
 const std::vector<CellId>& PieceReader::cells_under(const Digest& model) const {
-  return known_[index_of(model)].cell_ids;
+  return known_[index_of(model)].of_all_stripes;
 }
 
 Estimate PieceReader::read(wire::Piece piece) {

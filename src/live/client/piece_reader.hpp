@@ -16,6 +16,7 @@ class PieceReader {
   explicit PieceReader(bool with_findings, bool for_relay = false)
       : with_findings_(with_findings), for_relay_(for_relay) {}
 
+  void add(const wire::WantedCells& wanted);
   void add(wire::Plan plan);
   void add(wire::TapPlan plan);
   void add(wire::TapSteps steps);
@@ -25,7 +26,7 @@ class PieceReader {
   // Decodes and keeps it. Only `confirm` gives it out.
   void add(wire::Preview preview);
   [[nodiscard]] Estimate confirm(const wire::Confirmation& confirmation);
-  // Those whose pieces come, under a model that has a plan.
+  // Those whose pieces come, here or on other stripes' links, under a model that has a plan.
   [[nodiscard]] const std::vector<CellId>& cells_under(const Digest& model) const;
 
  private:
@@ -45,7 +46,7 @@ class PieceReader {
   struct Known {
     Digest model{};
     CellId cell_count = 1;
-    std::vector<CellId> cell_ids;
+    std::vector<CellId> cell_ids, of_all_stripes;
     std::vector<Cell> cells;
     SubjectTable<Name> names;
     SubjectTable<std::string> long_names;
@@ -58,6 +59,7 @@ class PieceReader {
 
   bool with_findings_, for_relay_;
   std::deque<Known> known_;
+  std::optional<wire::WantedCells> wanted_;  // The last.
   std::map<std::pair<CellId, Slot>, Estimate> previews_;
 };
 

@@ -9,6 +9,7 @@
 namespace meridian::client {
 
 // A live feed that fails over between the site's gateways, and says "skipped" itself when none answers.
+// On a site with groups of cells it takes each group's cells from that group's gateways.
 // Gateways tell it of others that are added, moved or removed.
 // Handlers run on the loop. If the gateways refuse the filter and there is no handler for that, Loop::run
 // throws Error.
@@ -24,8 +25,8 @@ class Subscription {
   void set_site(site::SitePtr site);
 
  private:
-  class Links;
-  std::unique_ptr<Links> links_;
+  class Impl;
+  std::unique_ptr<Impl> impl_;
 };
 
 }  // namespace meridian::client

@@ -30,17 +30,24 @@ const wire::Layout& Catalogue::layout(CellId cell) const {
   return *cells_.at(cell).layout;
 }
 
-FeedPlanPtr Catalogue::plan_for(const wire::Want& want) {
+FeedPlanPtr Catalogue::plan_for(const wire::Want& want, const CellTest& in_stripe) {
   const wire::Filter& filter = want.filter;
-  if (!is_whole(filter)) return std::make_shared<const FeedPlan>(make_plan(want));
+  std::vector<CellId> left_out;
+  for (CellId cell = 1; in_stripe && cell <= model_->cells.count(); ++cell) {
+    if (!in_stripe(cell)) left_out.push_back(cell);
+  }
+  if (!is_whole(filter)) return std::make_shared<const FeedPlan>(make_plan(want, left_out));
   if (whole_plans_.size() > whole_plans_max) whole_plans_.clear();
-  FeedPlanPtr& plan = whole_plans_[{want.cells, filter.findings}];
-  if (!plan) plan = std::make_shared<const FeedPlan>(make_plan(want));
+  FeedPlanPtr& plan = whole_plans_[{want.cells, left_out, filter.findings}];
+  if (!plan) plan = std::make_shared<const FeedPlan>(make_plan(want, left_out));
   return plan;
 }
 
-FeedPlan Catalogue::make_plan(const wire::Want& want) const {
-  FeedPlan plan{finder_.select(want.filter, want.cells), want.filter.findings, is_whole(want.filter)};
+FeedPlan Catalogue::make_plan(const wire::Want& want, std::span<const CellId> left_out) const {
+  FeedPlan plan{finder_.select(want.filter, want.cells), {}, want.filter.findings, is_whole(want.filter)};
+  plan.all_wanted = plan.selection.cells;
+  std::erase_if(plan.selection.cells,
+                [&](CellId cell) { return std::ranges::binary_search(left_out, cell); });
   std::vector<std::vector<grid::BusIndex>> by_cell(model_->cells.count() + 1);
   for (const grid::BusIndex bus : plan.selection.rows) by_cell[model_->cells.cell_of_bus(bus)].push_back(bus);
   wire::Plan message{model_->older_hash, model_->cells.count()};

@@ -19,7 +19,8 @@ struct FeedPlan {
     std::vector<SharedBytes> tap_messages;  // Any wire::TapPlan, and then any wire::TapSteps.
   };
 
-  Selection selection;
+  Selection selection;             // A stripe's lists only the cells of that stripe,
+  std::vector<CellId> all_wanted;  // and this those of all.
   bool findings = true;
   bool is_shared = false;
   std::map<CellId, Cell> cells;
@@ -40,8 +41,8 @@ class Catalogue {
   [[nodiscard]] const grid::Model& model() const { return *model_; }
   [[nodiscard]] const wire::Layout& layout(CellId cell) const;  // Throws Malformed if there is no such cell.
   [[nodiscard]] const wire::CellTaps& taps(CellId cell) const { return cells_.at(cell).taps; }
-  // Those who want all buses share a plan.
-  FeedPlanPtr plan_for(const wire::Want& want);
+  // Those who want all buses share a plan. With `in_stripe`, it has only those cells.
+  FeedPlanPtr plan_for(const wire::Want& want, const CellTest& in_stripe = {});
   NameBook& names(CellId cell) { return cells_.at(cell).names; }
 
  private:
@@ -52,7 +53,7 @@ class Catalogue {
     NameBook names;
   };
 
-  [[nodiscard]] FeedPlan make_plan(const wire::Want& want) const;
+  [[nodiscard]] FeedPlan make_plan(const wire::Want& want, std::span<const CellId> left_out) const;
   wire::CellPlan plan_cell(CellId cell, std::span<const grid::BusIndex> selected, bool with_far_ends,
                            FeedPlan::Cell& plan) const;
   void plan_taps(const wire::CellPlan& buses, FeedPlan::Cell& plan) const;
@@ -60,7 +61,8 @@ class Catalogue {
   grid::ModelPtr model_;
   BusFinder finder_;
   std::map<CellId, CellIndex> cells_;
-  std::map<std::pair<std::vector<CellId>, bool>, FeedPlanPtr> whole_plans_;  // By cells, and findings.
+  // By the cells that were asked for, those of other stripes, and findings.
+  std::map<std::tuple<std::vector<CellId>, std::vector<CellId>, bool>, FeedPlanPtr> whole_plans_;
 };
 
 using CataloguePtr = std::shared_ptr<Catalogue>;

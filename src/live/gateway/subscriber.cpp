@@ -56,7 +56,8 @@ void Subscriber::on_message(ByteView message) {
   std::optional<wire::WantOnTerms> wanted = read_want(message);
   const int protocol = wanted ? 2 : 1;
   if (std::exchange(protocol_, protocol) != protocol) current_.reset();
-  terms_ = wanted ? wanted->terms : Terms{};
+  const Terms terms = wanted ? wanted->terms : Terms{};
+  if (std::exchange(terms_, terms).stripe != terms.stripe) current_.reset();
   if (wanted) {
     adopt(std::move(wanted->want));
     return;
@@ -146,6 +147,24 @@ void Subscriber::leave_takers() {
   for (auto& [cell, takers] : holdings_.takers) takers.erase(number_);
 }
 
+bool Subscriber::carries(CellId cell) const {
+  const site::Grouping& grouping = holdings_.site->grouping;
+  return !is_a_stripe() || (terms_.stripe != wire::WantOnTerms::no_cell &&
+                            grouping.group_of(cell) == grouping.group_of(terms_.stripe));
+}
+
+void Subscriber::send_wanted_cells(const Known& known) {
+  if (!is_a_stripe()) return;
+  const site::Grouping& grouping = holdings_.site->grouping;
+  std::map<site::GroupId, CellId> lowest;
+  for (CellId cell = 1; cell <= known.plan->all_wanted.back(); ++cell)
+    lowest.try_emplace(grouping.group_of(cell), cell);
+  wire::WantedCells message{known.catalogue->model().older_hash};
+  for (const CellId cell : known.plan->all_wanted)
+    message.entries.push_back({cell, lowest.at(grouping.group_of(cell))});
+  outlet_.send(message);
+}
+
 bool Subscriber::adopt(wire::Want want) {
   if (want.filter.every == 0) return refuse("`every` must be at least 1");
   if (want.filter.buses.size() + want.filter.areas.size() + want.cells.size() > wire::Filter::entries_max) {
@@ -169,20 +188,26 @@ void Subscriber::start(const wire::Start& request) {
   running_ = true;
   const bool catching_up = request.from_slot > 0;
   Slot from_slot = request.from_slot;
+  // A stripe with none of the buses is there for a new cut, which may bring them to any of its cells.
+  const auto is_followed = [this](CellId cell) {
+    return current_->cells.contains(cell) || (current_->cells.empty() && is_a_stripe() && carries(cell));
+  };
   for (const auto& [cell, sequence] : holdings_.sequences) {
-    if (!catching_up && current_->cells.contains(cell)) from_slot = std::max(from_slot, sequence.next_slot());
+    if (!catching_up && is_followed(cell)) from_slot = std::max(from_slot, sequence.next_slot());
   }
   for (const wire::Start::Place& place : request.places) {
-    if (place.cell >= 1 && place.cell <= grid::cells_max) need(std::span(&place.cell, 1));
+    if (place.cell >= 1 && place.cell <= grid::cells_max && carries(place.cell))
+      need(std::span(&place.cell, 1));
   }
   next_joined_ = from_slot;
-  serving_ = current_->selection.cells.front();
+  if (protocol_ == 1) serving_ = current_->selection.cells.front();
   if (protocol_ == 1 && current_->cells.size() > 1) return;
   for (const auto& [cell, sequence] : holdings_.sequences) {
     const auto place = std::ranges::find(request.places, cell, &wire::Start::Place::cell);
-    const bool placed = place != request.places.end();
+    const bool placed = place != request.places.end() && carries(cell);
     // A place in another cell is from before a new cut.
-    if (!placed && !current_->cells.contains(cell)) continue;
+    if (!placed && !is_followed(cell)) continue;
+    need(std::span(&cell, 1));
     keep(cell);
     const Slot slot = placed && place->from_slot > 0 ? place->from_slot : from_slot;
     Cursor& cursor = cursors_.try_emplace(cell, sequence, want_.filter, slot, catching_up).first->second;
@@ -220,10 +245,11 @@ Subscriber::Known& Subscriber::introduce(const CataloguePtr& catalogue) {
   std::erase_if(known_, [&](const Known& one) {
     return one.catalogue->model().older_hash == catalogue->model().older_hash;
   });
-  known_.push_back({catalogue, catalogue->plan_for(want_)});
+  known_.push_back({catalogue, catalogue->plan_for(want_, [this](CellId cell) { return carries(cell); })});
   if (known_.size() > wire::Plan::kept) known_.pop_front();
   need(known_.back().plan->selection.cells);
   if (protocol_ == 1) return known_.back();
+  send_wanted_cells(known_.back());
   outlet_.send(known_.back().plan->message);
   for (const auto& [id, cell] : known_.back().plan->cells) {
     for (const SharedBytes& message : cell.tap_messages) outlet_.send(message);
@@ -234,6 +260,9 @@ Subscriber::Known& Subscriber::introduce(const CataloguePtr& catalogue) {
 void Subscriber::prepare_for(const CataloguePtr& coming, const CataloguePtr& present) {
   if (!current_) return;
   if (!running_) current_ = introduce(present).plan;
+  // A model may come back, whose plan the subscriber has had for long.
+  const auto returning = std::ranges::find(known_, coming, &Known::catalogue);
+  if (coming != present && returning != known_.end()) send_wanted_cells(*returning);
   const FeedPlanPtr plan = introduce(coming).plan;
   for (const CellId cell : plan->selection.cells) keep(cell);
   // If the grid is cut anew, its present cells may fall silent without a word of the new model.
@@ -291,7 +320,7 @@ void Subscriber::add_cursors(const FeedPlan& plan, Slot slot) {
 }
 
 bool Subscriber::has_room() const {
-  return outlet_.queued_bytes() < queued_bytes_max * current_->cells.size();
+  return outlet_.queued_bytes() < queued_bytes_max * std::max<std::size_t>(current_->cells.size(), 1);
 }
 
 bool Subscriber::is_idle() const { return outlet_.unsent_bytes() <= idle_bytes_max; }
@@ -402,7 +431,7 @@ bool Subscriber::note_decoding(CellId cell, std::vector<bool>& chunks) const {
 
 bool Subscriber::send_first_records(CellId cell, Slot until_slot) {
   if (!running_) return true;
-  if (cursors_.empty()) return send_joined_records(until_slot);
+  if (cursors_.empty()) return protocol_ == 2 || send_joined_records(until_slot);
   if (protocol_ == 1) return send_from_one_cell(until_slot);
   is_behind_ = !(cell == 0 || is_behind_ ? send_oldest_first(until_slot) : send_news_of(cell, until_slot));
   return !is_behind_;
@@ -552,7 +581,7 @@ bool Subscriber::send_joined_records(Slot until_slot) {
 }
 
 void Subscriber::send_progress() {
-  if (protocol_ == 1 || running_ || !current_) return;
+  if (protocol_ == 1 || running_ || !current_ || current_->selection.cells.empty()) return;
   const Slot every = want_.filter.every;
   // The last report may have been under another `every`.
   const Slot next = (reported_ / every + 1) * every;

@@ -82,6 +82,9 @@ class Subscriber final : private Cursor::Sink {
   // Enters it among those cells' takers, or sends it elsewhere if this gateway lacks one.
   void need(std::span<const CellId> cells);
   void leave_takers();
+  [[nodiscard]] bool is_a_stripe() const { return terms_.stripe != wire::WantOnTerms::all_cells; }
+  [[nodiscard]] bool carries(CellId cell) const;  // False for the cells of other stripes.
+  void send_wanted_cells(const Known& known);
   // Then a write for each cell, and another for its preview, would be most of what it costs.
   [[nodiscard]] bool takes_many_cells() const { return current_->cells.size() > 4; }
   Known& introduce(const CataloguePtr& catalogue);

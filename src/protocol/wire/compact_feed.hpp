@@ -36,11 +36,14 @@ struct WantOnTerms {
   static constexpr std::uint8_t kind = 0x9F;
   // A quiet standby hears of Progress this often, and of every slot only after an Attend.
   static constexpr Duration quiet_interval = 125ms;
+  static constexpr CellId all_cells = 0, no_cell = 0xFFFF;  // In place of a stripe.
 
   struct Terms {
     bool previews = false;
     bool quiet = false;
-    MERIDIAN_FIELDS(previews, quiet)
+    // Of the cells that are wanted, the link carries only those in this cell's group.
+    CellId stripe = all_cells;
+    MERIDIAN_FIELDS(previews, quiet, stripe)
   };
 
   Want want;
@@ -98,6 +101,22 @@ struct Plan {
   CellId cell_count = 1;  // The model's.
   std::vector<CellPlan> cells;
   MERIDIAN_FIELDS(model, cell_count, cells)
+};
+
+// On the link of a stripe, whose plans have only its own cells, and perhaps none: all the cells that are
+// wanted under this model. It comes just before the plan, and again when the model is about to take effect.
+struct WantedCells {
+  static constexpr std::uint8_t kind = 0xF1;
+
+  struct Entry {
+    CellId cell = 1;
+    CellId stripe = 1;  // The lowest cell of its group.
+    MERIDIAN_FIELDS(cell, stripe)
+  };
+
+  Digest model{};
+  std::vector<Entry> entries;  // By cell.
+  MERIDIAN_FIELDS(model, entries)
 };
 
 // Follows a plan, for each cell that has tap changers between its pieces' rows.

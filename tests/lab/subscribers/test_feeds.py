@@ -234,7 +234,8 @@ def test_a_python_subscriber_takes_up_its_renewed_certificate_before_the_old_is_
     with client.Subscription(client.Site.load(site.folder, "viewer")) as feed:
         def links():
             next(feed)
-            return {source.link for source in feed._sources if source.has_offered}
+            stripe, = feed._stripes.values()
+            return {source.link for source in stripe._sources if source.has_offered}
 
         wait_for(lambda: len(links()) == 2, "two links")
         old = links()
