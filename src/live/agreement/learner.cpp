@@ -57,8 +57,26 @@ class Learner::Impl {
   }
 
   void on_link_up(Instant now, node::Peer peer) {
-    if (const std::optional<Seat> seat = seats_.find(peer)) unlinked_.reset(*seat);
+    if (const std::optional<Seat> seat = seats_.find(peer)) {
+      unlinked_.reset(*seat);
+      if (!wants_corrections_) host_.send(peer, WantCorrections{false});
+    }
     on_wake(now);
+  }
+
+  void want_corrections(Instant now, bool wanted) {
+    if (std::exchange(wants_corrections_, wanted) == wanted) return;
+    watch_.advance(now);
+    for (Seat seat = 0; seat < replica_count; ++seat) host_.send(seats_.peer(seat), WantCorrections{wanted});
+    for (const auto& [key, heard_at] : std::exchange(passed_over_, {})) {
+      const auto found = instances_.find(key);
+      if (found != instances_.end() && found->second.delivered) continue;
+      if (found != instances_.end() && key.slot >= floor_ && watch_.since(heard_at) < value_retention) {
+        await_value(key, found->second, 0ms);
+      } else if (on_loss_) {
+        on_loss_(watch_.clock(), key.slot, key.version);
+      }
+    }
   }
 
   void on_wake(Instant now) {
@@ -225,6 +243,7 @@ class Learner::Impl {
   void forget_old() {
     if (watch_.since(forgot_at_) < floor_trial) return;
     forgot_at_ = watch_.steady();
+    passed_over_.erase(passed_over_.begin(), passed_over_.lower_bound({floor_ - window_, 0}));
     instances_.erase(instances_.begin(), instances_.lower_bound({std::exchange(lowest_floor_, floor_), 0}));
   }
 
@@ -236,6 +255,7 @@ class Learner::Impl {
     floor_ = lowest_floor_ = last_blind_ = 0;
     std::erase_if(instances_, [](const auto& entry) { return !entry.second.delivered; });
     lacking_.clear();
+    passed_over_.clear();
   }
 
   void report_if_lost(Key key) const {
@@ -278,12 +298,18 @@ class Learner::Impl {
       lacking_.erase(key);
       released_.add(key, {decision.digest, record});
       on_decision_(watch_.clock(), decision);
-    } else if (lacking_.insert(key).second) {
-      holding_.emplace_back(watch_.steady(), key);
-      instance.ask_at =
-          watch_.steady() + wait_for_value(is_beside_groups_ ? allowance_ : overtaking_allowance);
-      watch_.wake_at(instance.ask_at);
+    } else if (key.version > 1 && !wants_corrections_) {
+      passed_over_.try_emplace(key, watch_.steady());
+    } else {
+      await_value(key, instance, wait_for_value(is_beside_groups_ ? allowance_ : overtaking_allowance));
     }
+  }
+
+  void await_value(Key key, Instance& instance, Duration before_asking) {
+    if (!lacking_.insert(key).second) return;
+    holding_.emplace_back(watch_.steady(), key);
+    instance.ask_at = watch_.steady() + before_asking;
+    watch_.wake_at(instance.ask_at);
   }
 
   // A backlog is asked for in one message, and the next only once that is answered or overdue.
@@ -345,7 +371,9 @@ class Learner::Impl {
   std::optional<Duration> untold_since_;  // A replica's span has ended, and is still to be compared.
   Slot last_blind_ = 0;
   std::map<Key, Instance> instances_;
-  std::set<Key> lacking_;                         // Decided, with no value yet.
+  bool wants_corrections_ = true;
+  std::map<Key, Duration> passed_over_;  // Corrections that were decided while none was wanted, and when.
+  std::set<Key> lacking_;                // Decided, with no value yet.
   std::deque<std::pair<Duration, Key>> holding_;  // When each began to hold a value, or to lack one.
   std::deque<std::pair<Duration, Key>> bygones_;  // And when each was heard of.
 };
@@ -364,6 +392,7 @@ void Learner::on_wake(Instant now) { impl_->on_wake(now); }
 void Learner::on_message(Instant now, node::Peer from, ByteView message) {
   impl_->on_message(now, from, message);
 }
+void Learner::want_corrections(Instant now, bool wanted) { impl_->want_corrections(now, wanted); }
 const GivenUp& Learner::given_up() const { return impl_->given_up(); }
 bool Learner::majority_reachable(Instant /*now*/) const { return impl_->majority_reachable(); }
 

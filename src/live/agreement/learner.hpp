@@ -39,6 +39,10 @@ class Learner {
   // For every message of an agreement kind. Throws Malformed, also if it isn't from an estimator.
   void on_message(Instant now, node::Peer from, ByteView message);
 
+  // While they aren't wanted, later versions are neither sent nor fetched. Once they are again, each of those
+  // is fetched, or reported as lost.
+  void want_corrections(Instant now, bool wanted);
+
   // Whether, as far as can be heard from here, three estimators are up and able to vote.
   [[nodiscard]] bool majority_reachable(Instant now) const;
   // No estimate of these is to be waited for.

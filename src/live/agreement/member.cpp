@@ -68,6 +68,8 @@ void Member::on_message(node::Peer from, ByteView message) {
     for (const Fetch& fetch : decode<FetchSeveral>(message).fetches) voter_.on_fetch(from, fetch);
     return;
   }
+  if (kind == WantCorrections::kind && from.role == Role::gateway)
+    return voter_.pass_on_corrections(from, decode<WantCorrections>(message).wanted);
   if (kind == DeclareDead::kind) return on_declaration(from, decode<DeclareDead>(message));
   if (kind == StoreWitnessed::kind && from.role == Role::store)
     return fence_.on_store_witnessed(from, decode<StoreWitnessed>(message));

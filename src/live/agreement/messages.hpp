@@ -116,6 +116,13 @@ struct FetchSeveral {
   MERIDIAN_FIELDS(fetches)
 };
 
+// From a gateway, which until then gets them. It still hears which have been decided, and may fetch those.
+struct WantCorrections {
+  static constexpr std::uint8_t kind = 0x7A;
+  bool wanted = true;
+  MERIDIAN_FIELDS(wanted)
+};
+
 // The answer. A replica also sends it unasked, to the gateways whose relay it is.
 struct Fetched {
   static constexpr std::uint8_t kind = 0x67;

@@ -343,6 +343,15 @@ void Voter::send_proposal(Key key, Instance& instance) {
   }
 }
 
+void Voter::pass_on_corrections(node::Peer gateway, bool wanted) {
+  wanted ? void(without_corrections_.erase(gateway)) : void(without_corrections_.insert(gateway));
+}
+
+bool Voter::takes_value(node::Peer gateway, Key key) const {
+  return (key.version == 1 || !without_corrections_.contains(gateway)) &&
+         host_.queued_bytes(gateway) <= queued_bytes_max;
+}
+
 // Whether or not we vote for it: the others may.
 void Voter::hold(Key key, Instance& instance, const Value& value, Seat proposer) {
   if (!instance.tally.wants(value.digest)) return;
@@ -350,7 +359,7 @@ void Voter::hold(Key key, Instance& instance, const Value& value, Seat proposer)
   if (!gateways_count_votes(key)) return;
   SharedBytes message;
   for (const node::Peer gateway : relays_.ours_among(gateways_, key.slot, proposer)) {
-    if (host_.queued_bytes(gateway) > queued_bytes_max) continue;
+    if (!takes_value(gateway, key)) continue;
     if (!message) message = std::make_shared<const Bytes>(encode(Fetched{key, value.digest, *value.record}));
     host_.send_shared(gateway, message);
   }
@@ -360,7 +369,7 @@ void Voter::hold(Key key, Instance& instance, const Value& value, Seat proposer)
 void Voter::relay_decided(Key key, const Value& value) {
   SharedBytes message;
   for (const node::Peer gateway : gateways_) {
-    if (!relays_.is_sole_relay(gateway, key.slot) || host_.queued_bytes(gateway) > queued_bytes_max) continue;
+    if (!relays_.is_sole_relay(gateway, key.slot) || !takes_value(gateway, key)) continue;
     if (!message)
       message = std::make_shared<const Bytes>(encode(Decided{{key, value.digest, *value.record}}));
     host_.send_shared(gateway, message);

@@ -42,8 +42,15 @@ class Voter {
   void learn(const Outcome& outcome);
   void on_wake();
 
-  void add_gateway(node::Peer gateway) { gateways_.insert(gateway); }
-  void remove_gateway(node::Peer gateway) { gateways_.erase(gateway); }
+  void add_gateway(node::Peer gateway) {
+    gateways_.insert(gateway);
+    without_corrections_.erase(gateway);
+  }
+  void remove_gateway(node::Peer gateway) {
+    gateways_.erase(gateway);
+    without_corrections_.erase(gateway);
+  }
+  void pass_on_corrections(node::Peer gateway, bool wanted);
   // On the control connections.
   void tell_replicas(ByteView message);
   void tell_gateways(ByteView message);
@@ -108,6 +115,7 @@ class Voter {
   [[nodiscard]] bool gateways_count_votes(Key key) const {
     return key.version == 1 || !peers_.all_hear_all();
   }
+  [[nodiscard]] bool takes_value(node::Peer gateway, Key key) const;
   [[nodiscard]] Duration next_round_at(const Instance& instance) const;
   [[nodiscard]] bool another_leads(Key key, const Instance& instance) const;
   [[nodiscard]] static bool holds_round(const Instance& instance);
@@ -120,7 +128,7 @@ class Voter {
   const Stopwatch& watch_;
   OnDecided on_decided_;
   OnVoteExpired on_vote_expired_;
-  std::set<node::Peer> gateways_;
+  std::set<node::Peer> gateways_, without_corrections_;
 
   std::map<Key, Instance> instances_;              // Bounded by the fence and version_max.
   std::set<Key> unfinished_;                       // Undecided, and we have a value to propose.

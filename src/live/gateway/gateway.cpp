@@ -118,7 +118,7 @@ class Gateway final : public node::Node {
     send_gathered(now);
     admit(now);
     trails_.on_wake(now);
-    if (cells_.begin()->second.source.learner() == nullptr &&
+    if ((groups_count_ || cells_.begin()->second.source.learner() == nullptr) &&
         abs(now - reviewed_) >= announcement_interval / 2)
       review_intake(now);
     if (abs(now - announced_) >= announcement_interval) announce_time(now);
@@ -179,7 +179,7 @@ class Gateway final : public node::Node {
     Source source;
     // Old decisions that came before the gateway opened, some without a record. A subscriber may lack them.
     std::vector<agreement::Decision> early;
-    Instant wanted_at;
+    Instant wanted_at, corrections_wanted_at;
     std::optional<Instant> last_estimate;
     std::array<std::uint32_t, 5> counts{};
   };
@@ -291,7 +291,7 @@ class Gateway final : public node::Node {
   }
 
   void answer(Instant now, Subscriber& subscriber) {
-    take_in(now, subscriber.cells());
+    take_in(now, subscriber.cells(), subscriber.takes_corrections());
     if (!subscriber.send_first_records() || !subscriber.send_corrections()) retry(now);
   }
 
@@ -377,23 +377,33 @@ class Gateway final : public node::Node {
     flush(false);
   }
 
-  void take_in(Instant now, std::span<const CellId> cells) {
+  void take_in(Instant now, std::span<const CellId> cells, bool with_corrections) {
     for (const CellId id : cells) {
       const auto cell = cells_.find(id);
       if (cell == cells_.end()) continue;
       cell->second.wanted_at = now;
+      if (agreement::Learner* learner = cell->second.source.learner();
+          learner != nullptr && with_corrections) {
+        cell->second.corrections_wanted_at = now;
+        learner->want_corrections(now, true);
+      }
       cell->second.source.take_in(holdings_.site, is_open() ? holdings_.sequences.at(id).next_slot() : 0);
     }
   }
 
   // A relay always takes in the first cell, to know that it works. Only at a wake: a decision comes from
   // inside the subscription that this may destroy.
+  // Beside the groups' gateways, one of the whole grid has few subscribers, and in a storm corrections would
+  // be over half of what it takes in.
   void review_intake(Instant now) {
     reviewed_ = now;
-    take_in(now, std::array<CellId, 1>{1});
-    for (auto& [user, subscriber] : subscribers_) take_in(now, subscriber.cells());
+    take_in(now, std::array<CellId, 1>{1}, false);
+    for (auto& [user, subscriber] : subscribers_)
+      take_in(now, subscriber.cells(), subscriber.takes_corrections());
     for (auto& [id, cell] : cells_) {
       if (abs(now - cell.wanted_at) > unwanted_max) cell.source.let_go();
+      if (agreement::Learner* learner = cell.source.learner())
+        learner->want_corrections(now, abs(now - cell.corrections_wanted_at) <= unwanted_max);
     }
   }
 

@@ -34,6 +34,7 @@ class Subscriber final : private Cursor::Sink {
   [[nodiscard]] Outlet& outlet() { return outlet_; }
   [[nodiscard]] bool is_running() const { return running_; }
   [[nodiscard]] bool has_plan() const { return current_ != nullptr; }
+  [[nodiscard]] bool takes_corrections() const { return current_ && want_.filter.corrections; }
   // What it took to make and send its plan, for Admissions.
   [[nodiscard]] std::size_t plan_cost_bytes() const;
   // Whether news of this cell may concern it. Cell 0 stands for all.
