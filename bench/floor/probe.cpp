@@ -291,10 +291,15 @@ Listeners::Listeners(site::SitePtr site, const ProbeOptions& options, const std:
     std::vector<const site::NodeSpec*> whole = gateways_;
     std::erase_if(whole, [](const site::NodeSpec* one) { return one->group != 0; });
     for (const int number : subscribers) {
-      const site::NodeSpec& own =
-          gateway_for(static_cast<CellId>(number % cell_count() + 1), number / cell_count());
-      dial(number >= options_.taking_everything && own.group != 0 ? own : *whole[number % whole.size()],
-           Note{hello, 0, 1, number});
+      const bool takes_everything = number < options_.taking_everything;
+      std::set<const site::NodeSpec*> stripes;
+      for (int cell = 1; cell <= cell_count(); ++cell) {
+        if (!takes_everything && cell != number % cell_count() + 1) continue;
+        const site::NodeSpec& own =
+            gateway_for(static_cast<CellId>(cell), takes_everything ? number : number / cell_count());
+        stripes.insert(own.group != 0 ? &own : whole[number % whole.size()]);
+      }
+      for (const site::NodeSpec* gateway : stripes) dial(*gateway, Note{hello, 0, 1, number});
     }
   });
 }

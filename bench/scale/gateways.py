@@ -131,7 +131,7 @@ def main() -> None:
                               sys.executable, *sys.argv, "--isolated"])
     plan = Plan(Size(options.buses, options.subscribers, options.taking_everything))
     gateways = next(tier.count for tier in plan.tiers if tier.role == "gateway")
-    init = options.init or f"--gateways {gateways} --relays {plan.relays}"
+    init = options.init or f"--gateways {gateways}"
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     running: list[subprocess.Popen[bytes]] = []
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:

@@ -48,7 +48,7 @@ def make(options: argparse.Namespace) -> None:
         init = ["init", f"{scratch}/site", "--machines", f"{scratch}/machines.csv", "--buses", options.buses,
                 "--seed", options.seed, "--wait-ms", 20, "--cells", plan.cells, "--groups", plan.groups,
                 "--stores", counts["store"], "--concentrators", counts["concentrator"],
-                "--gateways", counts["gateway"], "--relays", plan.relays, *options.init.split()]
+                "--gateways", counts["gateway"], *options.init.split()]
         subprocess.run([options.programs / "meridian", *map(str, init)], check=True, stdout=subprocess.PIPE)
         subprocess.run(["tar", "-czf", options.kit / "site.tar.gz", "-C", scratch, "--exclude=site/bundles",
                         "--exclude=authority.key", "site"], check=True)

@@ -9,6 +9,7 @@ FEED_MBIT_PER_BUS = 4.2 * 8 * 60e-6  # With a storm's findings.
 FEEDS_PER_FILTER = 0.05 / 6 + 0.05 / 60
 FILTER_MBIT = 3.0
 PLAYED_MAX = 500  # Stations on one machine. With 850, frames queued on their way out of it.
+WHOLE_GRID_GATEWAYS = 4  # Beside the groups', for events, the console and HTTP.
 NODE_ROLES = "store", "estimator", "concentrator", "gateway"
 
 
@@ -49,7 +50,6 @@ class Plan:
         self._size = size
         self.cells = size.cells or (1 if size.buses <= 15_000 else round(size.buses / 4850))
         self.groups = size.groups or max(1, (self.cells + 1) // 3)
-        self.relays = 0
         stations = round(size.buses * STATIONS_PER_BUS)
         station = Load(152 if size.station_machines else 65, 0.2)
         halo = 1 if self.cells == 1 else 1.35
@@ -59,7 +59,7 @@ class Plan:
         filters = size.subscribers - size.taking_everything
         narrow_mbit = filters * FILTER_MBIT * size.feed_room
         wide_mbit = (size.taking_everything + filters * FEEDS_PER_FILTER) * feed_mbit
-        # A machine that takes or gives whole feeds keeps a fifth of its bytes for the rest.
+        # A machine that takes whole feeds keeps a fifth of its bytes for the rest.
         wide_least = math.ceil(size.taking_everything / max(0.8 * size.mbit_s // feed_mbit, 1))
         per_concentrator = stations / concentrators
         self.tiers = [
@@ -70,7 +70,7 @@ class Plan:
             self._tier("concentrator", concentrators,
                        Load(per_concentrator * station.packets_s + 3000, 0.48 * halo * per_concentrator), 4,
                        least=3),
-            self._gateways(wide_mbit, wide_least, narrow_mbit),
+            self._gateways(wide_mbit + narrow_mbit),
             self._tier("subscribers", size.subscribers,
                        Load(400, (wide_mbit + narrow_mbit) / size.subscribers), 4,
                        least=wide_least),
@@ -84,22 +84,18 @@ class Plan:
         cores = 1 if role == "stations" and fullest <= 20 else cores
         return Tier(role, machines, cores, count, fullest * each.packets_s, fullest * each.mbit_s)
 
-    def _gateways(self, wide_mbit: float, wide_least: int, narrow_mbit: float) -> Tier:
+    def _gateways(self, total_mbit: float) -> Tier:
         """One to a machine, and enough for the rest to carry the subscribers of one that fails."""
         size = self._size
-        if self.groups == 1:
-            count = max(math.ceil((wide_mbit + narrow_mbit) / size.mbit_s) + 1, 3)
-            mbit_s = (wide_mbit + narrow_mbit) / count
-        else:
-            wide = max(math.ceil(wide_mbit / size.mbit_s) + 1, wide_least)
-            group_mbit = (narrow_mbit + max(wide - 3, 0) * size.buses * FEED_MBIT_PER_BUS) / self.groups
-            each = max(math.ceil(group_mbit / size.mbit_s) + 1, 3)  # `init` gives the whole grid as many.
-            self.relays = max(wide - each, 0)
-            count = each * (self.groups + 1) + self.relays
-            taken_in_mbit = 2 * size.buses * FEED_MBIT_PER_BUS  # With corrections. No number of them helps.
-            mbit_s = max(group_mbit / each, wide_mbit / (each + self.relays), taken_in_mbit)
+        cells = math.ceil(self.cells / self.groups)  # Of the largest group.
+        group_mbit = total_mbit * cells / self.cells
+        each = max(math.ceil(group_mbit / size.mbit_s) + 1, 3)
+        count, mbit_s = each, group_mbit / each
+        if self.groups > 1:
+            count = each * self.groups + WHOLE_GRID_GATEWAYS
+            mbit_s = max(mbit_s, size.buses * FEED_MBIT_PER_BUS)  # What those take in. No number of them helps.
         packets_s = 1100 * self.cells + 400 * size.subscribers / count
-        return Tier("gateway", count, 3 if size.buses <= 55_000 else 4, count, packets_s, mbit_s)
+        return Tier("gateway", count, 3, count, packets_s, mbit_s)
 
     def blocks(self) -> list[tuple[Tier, str, int]]:
         """The machines in order, as so many of a tier in a zone. Those without nodes are in none."""
@@ -120,4 +116,4 @@ class Plan:
             index += tier.machines
         cores = sum(tier.machines * tier.cores for tier in self.tiers)
         return "\n".join([*lines, f"{index} machines with {cores} cores; {self.cells} cells in {self.groups} "
-                                  f"groups; {self.relays} of the gateways are relays"])
+                                  "groups"])

@@ -146,6 +146,34 @@ TEST(Learner, SaysWhatWasDecidedWhileItWasAwayAndCanNoLongerBeHad) {
   EXPECT_EQ(five.learner().losses, (std::set{before_the_start, gone}));
 }
 
+TEST(Learner, TakesCorrectionsOnlyWhileTheyAreWantedAndThenAccountsForEach) {
+  Replicas replicas;
+  const auto decide_two_versions = [&] {
+    const Key first = replicas.key_of(0), second{first.slot, 2};
+    replicas.offer(0, first, "first");
+    replicas.world.run_for(100ms);
+    replicas.offer(0, second, "second");
+    replicas.world.run_for(300ms);
+    EXPECT_TRUE(replicas.learner().decisions.contains(first) &&
+                replicas.replica(1).decisions.contains(second));
+    return second;
+  };
+  replicas.world.run_for(1s);
+  replicas.learner().losses.clear();  // Of the time before the replicas began.
+  replicas.learner().learner.want_corrections(replicas.gateway->now(), false);
+  const Key old = decide_two_versions();
+  replicas.world.run_for(value_retention);
+  const Key recent = decide_two_versions();
+  EXPECT_EQ(std::pair(replicas.learner().decisions.size(), replicas.learner().losses.size()),
+            std::pair(2UL, 0UL));
+
+  replicas.learner().learner.want_corrections(replicas.gateway->now(), true);
+  const Key next = decide_two_versions();
+  EXPECT_EQ(replicas.learner().decisions[recent], "second");
+  EXPECT_EQ(replicas.learner().decisions[next], "second");
+  EXPECT_EQ(replicas.learner().losses, std::set{old});
+}
+
 TEST(Learner, PassesOnNoDecisionTwiceAfterAVoteFromTheFarFuture) {
   Replicas five;
   const Key key = five.key_of(0);

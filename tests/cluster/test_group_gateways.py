@@ -159,3 +159,14 @@ def test_the_whole_grid_comes_in_stripes_that_fail_over_and_follow_a_new_cut(gro
         assert min(common) < slot_of(before) and max(common) > slot_of(after)
         assert all(striped[slot] == digests[slot] for slot in common)
         assert max(striped) > max(digests)
+
+
+def test_watch_and_status_read_no_model_while_a_gateway_answers(grouped):
+    cluster = grouped.cluster
+    cells = [int(row["cell"]) for row in read_rows(cluster.folder / "cells.csv")]
+    for name in "grid.m", "stations.csv", "channels.csv":
+        (cluster.folder / name).write_text("unreadable")
+    status = cluster.status()
+    assert [cell["buses"] for cell in status["cells"]] == [cells.count(1), cells.count(2)]
+    assert status["late_models"] == []
+    assert cluster.watch().next(lambda record: len(record["buses"]) == 300)

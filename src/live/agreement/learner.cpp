@@ -10,6 +10,7 @@
 #include "agreement/stopwatch.hpp"
 #include "agreement/tally.hpp"
 #include "agreement/timing.hpp"
+#include "net/loop.hpp"
 
 namespace meridian::agreement {
 namespace {
@@ -315,18 +316,24 @@ class Learner::Impl {
   // A backlog is asked for in one message, and the next only once that is answered or overdue.
   void fetch_lacking() {
     std::array<FetchSeveral, replica_count> asks;
+    if (lacking_.empty()) return;
+    // A gateway that is behind reads votes before values, which then wait in its own sockets.
+    const net::Loop* loop = host_.loop();
+    const Duration read_through =
+        watch_.steady() - (loop != nullptr ? net::steady_clock() - loop->read_through() : 0us);
     bool awaits_newer = false;
     for (const Key key : std::views::reverse(lacking_) | std::views::take(fetches_max)) {
       Instance& instance = instances_.at(key);
       const bool is_old = key.slot < floor_ + window_ - deadline_;
-      const bool is_due = instance.ask_at <= watch_.steady();
+      const bool is_due = instance.ask_at <= read_through;
       if (is_due && awaits_newer && instance.asked < 0) break;
       if (is_due) {
         instance.ask_at = watch_.steady() + wait_for_value(is_beside_groups_ ? allowance_ : fetch_retry);
         // Two at once, since any one of them may be a replica that can't hear us. But a backlog, as
-        // after a pause, isn't fetched twice over.
+        // after a pause, isn't fetched twice over. Nor is it, at first, for a link that has every cell.
         instance.is_of_backlog = is_old || lacking_.size() > replica_count;
-        for (int step = 0, left = instance.is_of_backlog ? 1 : 2; step < replica_count && left > 0; ++step) {
+        const bool is_single = instance.is_of_backlog || (is_beside_groups_ && instance.asked < 0);
+        for (int step = 0, left = is_single ? 1 : 2; step < replica_count && left > 0; ++step) {
           instance.asked = (instance.asked + 1) % replica_count;
           if (!instance.holders[instance.asked] || unlinked_[instance.asked]) continue;
           asks[instance.asked].fetches.push_back({key, *instance.tally.decision()});

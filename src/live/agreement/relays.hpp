@@ -16,7 +16,8 @@ namespace meridian::agreement {
 // is passed on to subscribers meanwhile.
 //
 // Where groups have gateways, one of the whole grid has a single relay: two copies of every cell would fill
-// its link.
+// its link. Nor does it get more across a cut, since replicas that are short of cores seem cut off all the
+// time. It fetches what it lacks.
 class Relays {
  public:
   Relays(const Seats& seats, const Peers& peers, const Line& line)
@@ -33,7 +34,7 @@ class Relays {
   [[nodiscard]] std::vector<node::Peer> ours_among(const std::set<node::Peer>& gateways, Slot slot,
                                                    Seat proposer) const {
     // Those that the rule would choose may lack the value, or be cut off from the gateway.
-    if (peers_.bridges_a_cut_from(proposer)) return {gateways.begin(), gateways.end()};
+    const bool bridges = peers_.bridges_a_cut_from(proposer);
     const std::bitset<replica_count> fit = line_.fit(slot);
     std::vector<node::Peer> served;
     for (std::size_t rank = 0; const node::Peer gateway : gateways) {
@@ -48,7 +49,7 @@ class Relays {
       const auto ours = preference(peers_.self());
       std::uint32_t preferred = 0;
       for (Seat seat = 0; seat < replica_count; ++seat) preferred += preference(seat) < ours;
-      if (preferred < (is_near ? relays : 1)) served.push_back(gateway);
+      if (is_near ? bridges || preferred < relays : preferred == 0) served.push_back(gateway);
     }
     return served;
   }

@@ -12,6 +12,7 @@
 #include "node/model_finder.hpp"
 #include "site/gateway_list.hpp"
 #include "site/silence.hpp"
+#include "site/without_model.hpp"
 
 namespace meridian::gateway {
 namespace {
@@ -162,6 +163,7 @@ class Gateway final : public node::Node {
         {"subscribers", running_subscriptions()},
         {"estimates", static_cast<std::uint64_t>(estimates_)},
         {"skips", static_cast<std::uint64_t>(skips_)}};
+    report["model_due"] = describe_model(rate().nearest(now));
     if (holdings_.site->cell_count() > 1) report.update({{"cells", taken_in}, {"silent_cells", silent}});
     if (!holdings_.catalogues.serves)
       report["stations_in_use"] = station_use_.describe(*holdings_.site->ready_model_at(rate().nearest(now)));
@@ -190,6 +192,16 @@ class Gateway final : public node::Node {
     return cell <= holdings_.site->ready_model_at(slot)->cells.count();
   }
   [[nodiscard]] bool is_open() const { return !holdings_.sequences.empty(); }
+
+  // So that `meridian status` needn't read the model.
+  [[nodiscard]] nlohmann::json describe_model(Slot slot) const {
+    const grid::Model& model = *holdings_.site->ready_model_at(slot);
+    if (std::exchange(counted_model_, model.hash) != model.hash)
+      buses_by_cell_ = site::count_buses_by_cell(model);
+    return {{"slot", slot},
+            {"name", site::name_of_model_due(*holdings_.site, model, slot)},
+            {"buses_by_cell", buses_by_cell_}};
+  }
 
   [[nodiscard]] std::size_t running_subscriptions() const {
     return std::ranges::count_if(subscribers_, [](const auto& entry) { return entry.second.is_running(); });
@@ -546,6 +558,8 @@ class Gateway final : public node::Node {
   Admissions admissions_;
   StationUse station_use_{host_};
   std::vector<PublicationPtr> uncounted_;
+  mutable Digest counted_model_{};
+  mutable std::vector<int> buses_by_cell_;
   std::uint32_t announcements_ = 0;
   bool groups_count_ = false;
   bool has_backlog_ = false;

@@ -15,6 +15,7 @@
 #include "site/gateway_list.hpp"
 #include "site/history/change_file.hpp"
 #include "site/history/rivals.hpp"
+#include "site/without_model.hpp"
 
 namespace meridian::changes {
 namespace {
@@ -158,6 +159,8 @@ void ChangeClient::refresh() {
   throw Error("the cluster is down or out of reach, or it refuses the credential of {} ({})", identity_.name,
               first_cause);
 }
+
+void ChangeClient::load_model() { site_ = site::with_model(site_); }
 
 bool ChangeClient::try_refresh() {
   try {
@@ -377,7 +380,10 @@ void finish_interrupted(const site::Site& site) {
 }
 
 site::SitePtr open_current_site(const std::filesystem::path& folder) {
-  site::SitePtr site = site::open_site_despite_damage(folder);
+  return brought_up_to_date(site::open_site_despite_damage(folder));
+}
+
+site::SitePtr brought_up_to_date(const site::SitePtr& site) {
   ChangeClient change_client(site, site::user_credential(*site));
   try {
     change_client.refresh();

@@ -45,6 +45,7 @@ class ChangeClient {
   void refresh();
   // The same for a command that can go on with the changes that it has.
   bool try_refresh();
+  void load_model();  // If the site was opened without.
   // From that node alone, which may be a concentrator. One can withhold changes, but not forge them.
   bool try_refresh_from(const site::NodeSpec& node);
 
@@ -85,6 +86,7 @@ void finish_interrupted(const site::Site& site);
 
 // The same, but first brought up to date as its default user if the cluster answers.
 site::SitePtr open_current_site(const std::filesystem::path& folder);
+site::SitePtr brought_up_to_date(const site::SitePtr& site);  // Its second step.
 
 // The same for a command that must have the cluster: throws Error if it doesn't answer. It also
 // finishes what was interrupted.

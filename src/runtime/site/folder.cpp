@@ -20,6 +20,7 @@
 #include "site/history/change_file.hpp"
 #include "site/history/history.hpp"
 #include "site/retention.hpp"
+#include "site/without_model.hpp"
 #include "tables/csv_writer.hpp"
 #include "trust/hex.hpp"
 
@@ -131,7 +132,7 @@ grid::ModelPtr read_first_model(const fs::path& folder) {
   return grid::seal(std::move(model));
 }
 
-SitePtr load(const fs::path& folder, const std::string& for_node) {
+SitePtr load(const fs::path& folder, const std::string& for_node, bool needs_model = true) {
   const fs::path config = folder / config_name;
   if (!fs::exists(config)) {
     throw Error("{} is not a site: it has no {}; `meridian init` makes one", folder.string(), config_name);
@@ -144,6 +145,10 @@ SitePtr load(const fs::path& folder, const std::string& for_node) {
     if (!fs::exists(folder / cells_name)) throw Error("{} is missing", (folder / cells_name).string());
   }
   const auto changes = read_changes(folder / changes_name);
+  if (!needs_model) {
+    site.models = {{0, no_model()}};
+    return apply_changes(std::make_shared<Site>(std::move(site)), changes, wall_clock());
+  }
   const NodeSpec* self = find_spec(for_node, site, changes);
   if (self != nullptr && self->role == Role::store) site.longest_retention = record_retention(site, *self);
   const bool is_concentrator = self != nullptr && self->role == Role::concentrator;
@@ -252,6 +257,12 @@ SitePtr open_site_despite_damage(const fs::path& folder) { return open_site_for_
 
 SitePtr open_site_for_node(const fs::path& folder, const std::string& name) {
   SitePtr site = load(folder, name);
+  mention_trial(*site);
+  return site;
+}
+
+SitePtr open_site_without_model(const fs::path& folder) {
+  SitePtr site = load(folder, "", false);
   mention_trial(*site);
   return site;
 }

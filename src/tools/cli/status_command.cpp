@@ -7,6 +7,7 @@
 #include "output/sttp/partners.hpp"
 #include "site/folder.hpp"
 #include "site/history/change_file.hpp"
+#include "site/without_model.hpp"
 
 namespace meridian::cli::status_command {
 namespace {
@@ -19,7 +20,7 @@ struct Options {
 };
 
 int run(const Options& options) {
-  const site::SitePtr site = site::open_site_despite_damage(options.folder);
+  const site::SitePtr site = site::open_site_without_model(options.folder);
   changes::ChangeClient change_client(site, site::user_credential(*site));
   const auto limit = std::chrono::steady_clock::now() + from_seconds(options.wait_s);
   nlohmann::json status = operations::gather_current_status(change_client);

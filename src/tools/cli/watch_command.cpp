@@ -8,6 +8,7 @@
 #include "cli/bus_option.hpp"
 #include "client/json.hpp"
 #include "client/subscription.hpp"
+#include "site/without_model.hpp"
 
 namespace meridian::cli::watch_command {
 namespace {
@@ -63,7 +64,9 @@ std::jthread follow_site(const site::SitePtr& site, std::function<void(const sit
 }
 
 int watch(WatchArguments& arguments) {
-  site::SitePtr site = changes::open_current_site(arguments.site);
+  site::SitePtr site = arguments.events
+                           ? changes::open_current_site(arguments.site)
+                           : changes::brought_up_to_date(site::open_site_without_model(arguments.site));
   wire::Filter& filter = arguments.options.filter;
   choose_buses(arguments.buses, filter);
   filter.all_buses |= arguments.json && arguments.buses.empty() && filter.areas.empty();

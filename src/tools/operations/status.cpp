@@ -3,6 +3,7 @@
 #include "operations/models/late_models.hpp"
 #include "operations/upgrade/upgrade.hpp"
 #include "site/roster.hpp"
+#include "site/without_model.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -33,17 +34,25 @@ json describe_node(const site::Site& site, const site::NodeSpec& node, const jso
 }
 
 // Each cell of the model that is in force, and whether a majority of its estimators decide timestamps.
-json describe_cells(const site::Site& site, const json& nodes) {
+json describe_cells(const std::vector<int>& buses_by_cell, const json& nodes) {
   json cells = json::array();
-  const grid::Model& model = *site.ready_model_at(site.settings.rate.nearest(wall_clock()));
-  for (CellId cell = 1; cell <= model.cells.count(); ++cell) {
+  for (CellId cell = 1; cell <= buses_by_cell.size(); ++cell) {
     const auto ready = std::ranges::count_if(
         nodes, [&](const json& node) { return node.value("cell", 0) == cell && node["ready"] == true; });
-    cells.push_back({{"cell", cell},
-                     {"buses", std::ranges::count(model.network.buses, cell, &grid::Bus::cell)},
-                     {"ready", 2 * ready > site::estimator_count}});
+    cells.push_back(
+        {{"cell", cell}, {"buses", buses_by_cell[cell - 1]}, {"ready", 2 * ready > site::estimator_count}});
   }
   return cells;
+}
+
+// From a gateway that knows of as many changes as we do. Null if there is none.
+json model_due(const site::Site& site, const json& nodes) {
+  for (const json& node : nodes) {
+    if (node["detail"].contains("model_due") && node["ready"] == true &&
+        node.value("/detail/site/changes"_json_pointer, std::size_t{0}) == site.history->changes.size())
+      return node["detail"]["model_due"];
+  }
+  return nullptr;
 }
 
 std::string cells_summary(const json& status) {
@@ -138,7 +147,9 @@ bool gets_every_cell(const site::NodeSpec& node, const json& answer) {
   return node.role == Role::gateway && !node.relay && node.group == 0 && answer.value("ready", false);
 }
 
-json gather_status(const site::Site& site, node::StatusLinks& links) {
+namespace {
+
+json describe_nodes(const site::Site& site, node::StatusLinks& links) {
   std::vector<json> answers = links.ask(site, site.nodes, 1s);
   const bool suspended = std::ranges::any_of(answers, is_suspended);
   json status{{"ready", false},
@@ -163,28 +174,53 @@ json gather_status(const site::Site& site, node::StatusLinks& links) {
       status["scada"] = scada;
     status["nodes"].push_back(entry);
   }
-  if (site.cell_count() > 1) {
-    status["cells"] = describe_cells(site, status["nodes"]);
-    status["ready"] = status["ready"] == true && std::ranges::all_of(status["cells"], [](const json& cell) {
-                        return cell["ready"] == true;
-                      });
-  }
+  return status;
+}
+
+void add_cells(json& status, const std::vector<int>& buses_by_cell) {
+  status["cells"] = describe_cells(buses_by_cell, status["nodes"]);
+  status["ready"] = status["ready"] == true && std::ranges::all_of(status["cells"], [](const json& cell) {
+                      return cell["ready"] == true;
+                    });
+}
+
+void add_cells(json& status, const site::Site& site) {
+  if (site.cell_count() > 1)
+    add_cells(status,
+              site::count_buses_by_cell(*site.ready_model_at(site.settings.rate.nearest(wall_clock()))));
+}
+
+}  // namespace
+
+json gather_status(const site::Site& site, node::StatusLinks& links) {
+  json status = describe_nodes(site, links);
+  add_cells(status, site);
   return status;
 }
 
 json gather_current_status(changes::ChangeClient& change_client) {
   node::StatusLinks links(change_client.tls());
-  json status = gather_status(*change_client.site(), links);
+  json status = describe_nodes(*change_client.site(), links);
   const auto knows_more = [&](const json& node) {
     return node.value("/detail/site/changes"_json_pointer, std::size_t{0}) >
            change_client.site()->history->changes.size();
   };
   if (std::ranges::any_of(status["nodes"], knows_more)) {
     change_client.try_refresh();
-    status = gather_status(*change_client.site(), links);
+    status = describe_nodes(*change_client.site(), links);
   }
-  if (std::ranges::none_of(status["nodes"], knows_more))
-    status["late_models"] = late_models(*change_client.site(), status["nodes"], wall_clock());
+  const bool knows_all = std::ranges::none_of(status["nodes"], knows_more);
+  if (const site::Site& site = *change_client.site(); site::lacks_model(site)) {
+    const json due = model_due(site, status["nodes"]);
+    if (knows_all && due.is_object() && all_use_the_model_due(site, status["nodes"], due, wall_clock())) {
+      if (site.cell_count() > 1) add_cells(status, due.value("buses_by_cell", std::vector<int>{}));
+      status["late_models"] = json::array();
+      return status;
+    }
+    change_client.load_model();
+  }
+  add_cells(status, *change_client.site());
+  if (knows_all) status["late_models"] = late_models(*change_client.site(), status["nodes"], wall_clock());
   return status;
 }
 

@@ -46,6 +46,11 @@ grid::ModelPtr unpack_model(ByteView packed) {
   return grid::decode_model(plain, has_more ? unpack_part(skipped.read<ByteView>()) : Bytes{});
 }
 
+const grid::ModelPtr& no_model() {
+  static const grid::ModelPtr empty = only_stations({});
+  return empty;
+}
+
 grid::ModelPtr only_stations(std::vector<grid::Station> stations, double nominal_hz) {
   grid::Model model{.stations = std::move(stations)};
   model.by_id.assign(model.stations.empty() ? 0 : model.stations.back().id + 1, -1);
@@ -224,7 +229,7 @@ Digest ModelHistory::lineage_of(const Steps& steps) {
 }
 
 grid::ModelPtr ModelHistory::staged_model(const Digest& hash) const {
-  if (hash == first_->hash) return first_;
+  if (hash == first_->hash || first_ == no_model()) return first_;
   for (const auto* models : {&staged_, &staged_in_void_changes_}) {
     const auto stage = std::ranges::find(*models, hash, &StageModel::hash);
     if (stage == models->end()) continue;
@@ -356,7 +361,7 @@ BranchSettings ModelHistory::edit(grid::Network& network, const grid::Network& b
   auto next = meant.begin();
   for (const Step* step : all) {
     const std::optional<MeantBranch>* own = follows(step) ? &*next++ : nullptr;
-    own != nullptr && *own ? settings.apply(*step->action, **own) : settings.apply(*step->action);
+    own != nullptr&&* own ? settings.apply(*step->action, **own) : settings.apply(*step->action);
   }
   return settings;
 }

@@ -19,6 +19,8 @@ grid::ModelPtr unpack_model(ByteView packed);  // Throws Malformed.
 // It keeps the nominal frequency, which its hash doesn't cover.
 grid::ModelPtr only_stations(std::vector<grid::Station> stations,
                              double nominal_hz = grid::Network{}.nominal_hz);
+// The same without stations either, and a history that starts from it gives no other.
+const grid::ModelPtr& no_model();
 inline bool has_only_stations(const grid::Model& model) { return model.network.buses.empty(); }
 
 // Every model that a site has had. A model is megabytes and a switching is a few bytes, so only the steps

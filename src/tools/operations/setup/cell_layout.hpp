@@ -24,7 +24,7 @@ std::vector<site::Group> group_cells(const grid::Network& network, int count);
 void deal_stores(site::Site& site);
 
 // The group of each gateway that is to have one. None does unless each group can have two, with two left for
-// the whole grid.
+// the whole grid. Subscribers use the groups', so beyond the usual numbers the groups get them.
 std::map<NodeId, site::GroupId> deal_gateways(const site::Site& site, std::size_t groups);
 
 // Each cell's own concentrators. One that is on stations' paths is of the cell that has most of those, and
