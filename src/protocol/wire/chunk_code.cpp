@@ -210,16 +210,79 @@ Bytes encode_buses(const ChunkLayout& layout, std::span<const estimation::BusSta
   return out;
 }
 
+// Which buses have a value in some column, with a bit for each.
+struct Presence {
+  std::array<std::uint8_t, ChunkLayout::buses_max / 8> bits;
+  std::uint32_t count = 0;
+};
+
+template <Column column>
+Presence find_presence(std::size_t count, Scratch& __restrict work) {
+  auto& flags = work.ranks;
+  for (std::size_t i = 0; i < count; ++i) flags[i] = has(column, work.kinds[i]);
+  std::fill(&flags[count], &flags[(count + 7) / 8 * 8], 0);
+  Presence presence;  // NOLINT(*-member-init): no bit past the buses is read.
+  for (std::size_t block = 0; block * 8 < count; ++block) {
+    std::uint64_t eight = 0;
+    std::memcpy(&eight, &flags[block * 8], sizeof eight);
+    presence.bits[block] =
+        eight * 0x0102'0408'1020'4080 >> 56;  // Each byte's lowest bit lands in the top byte.
+    presence.count += eight * 0x0101'0101'0101'0101 >> 56;
+  }
+  return presence;
+}
+
+// Leaves the scales of the buses that have a voltage.
+void pack_scales(const ChunkLayout& layout, const Presence& voltages, Scratch& __restrict work) {
+  const std::uint8_t* scales = layout.scales.data();
+  std::uint8_t* next = work.scales.data();
+  for (std::size_t first = 0, count = layout.rows.size(); first < count; first += 8) {
+    unsigned bits = voltages.bits[first / 8];
+    if (bits == 0xFF) {
+      next = std::copy_n(scales + first, 8, next);
+      continue;
+    }
+    for (; bits != 0; bits &= bits - 1) *next++ = scales[first + std::countr_zero(bits)];
+  }
+}
+
+// Moves each number to its bus's place, eight at a time and from the end, so that none is overwritten unread.
+void spread(const Presence& presence, std::size_t count, std::uint32_t* numbers) {
+  using Eight [[gnu::vector_size(32)]] = std::uint32_t;
+  struct Ranks {
+    std::array<std::uint32_t, 8> of_bits{};  // How many bits are set below each.
+  };
+  static constexpr auto table = [] {
+    std::array<Ranks, 256> made{};
+    for (unsigned bits = 0; bits < made.size(); ++bits) {
+      for (unsigned bit = 0; bit < 8; ++bit)
+        made[bits].of_bits[bit] = std::popcount(bits & ((1U << bit) - 1));
+    }
+    return made;
+  }();
+  if (presence.count == count || presence.count == 0) return;
+  for (std::size_t block = (count + 7) / 8, left = presence.count; block-- > 0;) {
+    const unsigned bits = presence.bits[block];
+    left -= table[bits].of_bits[7] + (bits >> 7);
+    Eight eight, ranks;  // NOLINT(*-isolate-declaration)
+    std::memcpy(&eight, numbers + left, sizeof eight);
+    std::memcpy(&ranks, &table[bits], sizeof ranks);
+#ifdef __clang__
+    for (int lane = 0; lane < 8; ++lane) ranks[lane] = eight[ranks[lane]];
+#else
+    ranks = __builtin_shuffle(eight, ranks);
+#endif
+    std::memcpy(numbers + block * 8, &ranks, sizeof ranks);
+  }
+}
+
 // Gives each bus its difference from its parent, or 0 if it lacks the value.
 template <Column column>
-void spread_differences(const ChunkLayout& layout, std::size_t present, Scratch& __restrict work) {
+void spread_differences(const ChunkLayout& layout, const Presence& presence, Scratch& __restrict work) {
   const std::size_t count = layout.rows.size();
   const std::uint16_t* steps = layout.steps.data();
   auto& numbers = work.numbers[column];
-  for (std::size_t i = count; i > present && present > 0; --i) {
-    numbers[i - 1] = numbers[present - 1];
-    present -= has(column, work.kinds[i - 1]);
-  }
+  spread(presence, count, numbers.data());
   for (std::size_t i = 0; i < count; ++i) {
     const std::uint32_t step = column == magnitude ? steps[i]
                                : column == angle   ? steps[i] * turns_per_unit
@@ -308,24 +371,16 @@ void decode_buses(const ChunkLayout& layout, estimation::Revision revision, Byte
   }
   work.reader.reset(in);
   work.reader.get_unary(std::span(work.numbers[0]).first(count));
-  for (std::size_t i = 0; i < count; ++i) {
-    if (work.numbers[0][i] >= palette.size()) throw Malformed("a bus is of an unlisted kind");
-    work.kinds[i] = palette[work.numbers[0][i]];
-  }
-  std::uint32_t voltages = 0;
-  std::uint32_t bounds = 0;
-  std::uint32_t loose_bounds = 0;
-  for (std::size_t i = 0; i < count; ++i) {
-    voltages += has(magnitude, work.kinds[i]);
-    bounds += has(bound, work.kinds[i]);
-    loose_bounds += has(loose_bound, work.kinds[i]);
-  }
-  std::copy_n(layout.scales.data(), count, work.scales.data());
-  for (std::size_t i = 0, next = 0; voltages < count && i < count; ++i) {
-    work.scales[next] = work.scales[i];
-    next += has(magnitude, work.kinds[i]);
-  }
-  const std::array counts{voltages, voltages, voltages, bounds, loose_bounds};
+  std::uint32_t highest_rank = 0;
+  for (std::size_t i = 0; i < count; ++i) highest_rank = std::max(highest_rank, +work.numbers[0][i]);
+  if (count > 0 && highest_rank >= palette.size()) throw Malformed("a bus is of an unlisted kind");
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < count; ++i) work.kinds[i] = palette[work.numbers[0][i]];
+  const Presence voltages = find_presence<magnitude>(count, work);
+  const Presence bounds = find_presence<bound>(count, work);
+  const Presence loose_bounds = find_presence<loose_bound>(count, work);
+  pack_scales(layout, voltages, work);
+  const std::array counts{voltages.count, voltages.count, voltages.count, bounds.count, loose_bounds.count};
   for (int column = 0; column < decoded; ++column) {
     const auto numbers = std::span(work.numbers[column]).first(counts[column]);
     const int order =

@@ -36,7 +36,7 @@ json describe_node(const site::Site& site, const site::NodeSpec& node, const jso
 // Each cell of the model that is in force, and whether a majority of its estimators decide timestamps.
 json describe_cells(const std::vector<int>& buses_by_cell, const json& nodes) {
   json cells = json::array();
-  for (CellId cell = 1; cell <= buses_by_cell.size(); ++cell) {
+  for (int cell = 1; cell <= std::ssize(buses_by_cell); ++cell) {
     const auto ready = std::ranges::count_if(
         nodes, [&](const json& node) { return node.value("cell", 0) == cell && node["ready"] == true; });
     cells.push_back(

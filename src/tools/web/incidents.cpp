@@ -122,6 +122,7 @@ bool Incidents::looks_like_attack(const Incident& incident) const {
 
 void Incidents::learn_areas(const grid::ModelPtr& model) {
   if (std::exchange(model_, model) == model) return;
+  readers_ = UnheardDoubts::count_readers(*model);
   area_of_bus_.clear();
   for (const grid::Bus& bus : model->network.buses) area_of_bus_[bus.number] = bus.area;
 }
@@ -159,7 +160,7 @@ void Incidents::observe(const client::Estimate& estimate, const grid::ModelPtr& 
   expected_.follow(estimate.switched, *model);
   std::ranges::remove_copy_if(estimate.findings, std::back_inserter(findings),
                               [&](const auto& finding) { return expected_.has(finding); });
-  const UnheardDoubts unheard(estimate.findings, *model);
+  const UnheardDoubts unheard(estimate.findings, *model, readers_);
   for (const wire::NamedFinding& finding : findings) {
     const auto trouble = trouble_of(finding);
     // Silence keeps a branch's trouble going, but only a reading begins it.

@@ -143,6 +143,7 @@ class Incidents {
   void look_for_attacks();
 
   grid::ModelPtr model_;
+  std::vector<int> readers_;  // For UnheardDoubts.
   std::map<std::int32_t, std::int32_t> area_of_bus_;
   std::uint64_t samples_ = 0;
   std::uint64_t revision_ = 0;

@@ -7,7 +7,16 @@ namespace meridian::web {
 using estimation::Reason;
 using estimation::Subject;
 
-UnheardDoubts::UnheardDoubts(std::span<const wire::NamedFinding> findings, const grid::Model& model) {
+std::vector<int> UnheardDoubts::count_readers(const grid::Model& model) {
+  std::vector<int> readers(model.network.branches.size());
+  for (const grid::Channel& channel : model.channels) {
+    if (channel.branch >= 0) ++readers[channel.branch];
+  }
+  return readers;
+}
+
+UnheardDoubts::UnheardDoubts(std::span<const wire::NamedFinding> findings, const grid::Model& model,
+                             std::vector<int> readers) {
   std::set<std::string_view> doubted;
   for (const wire::NamedFinding& finding : findings) {
     if (finding.subject == Subject::branch && finding.reason == Reason::branch_in_doubt)
@@ -20,15 +29,22 @@ UnheardDoubts::UnheardDoubts(std::span<const wire::NamedFinding> findings, const
     if (const grid::StationIndex station = model.find_station(finding.station); station >= 0)
       is_silent[station] = true;
   }
-  std::vector<bool> is_unheard(model.network.branches.size()), is_read(is_unheard.size());
+  std::vector<bool> is_unheard(model.network.branches.size());
   for (const grid::Breaker& breaker : model.breakers) {
     if (is_silent[breaker.station]) is_unheard[breaker.branch] = true;
   }
-  for (const grid::Channel& channel : model.channels) {
-    if (channel.branch >= 0) (is_silent[channel.station] ? is_unheard : is_read)[channel.branch] = true;
+  for (std::size_t station = 0; station < is_silent.size(); ++station) {
+    if (!is_silent[station]) continue;
+    const grid::Station& silent = model.stations[station];
+    for (const grid::Channel& channel :
+         std::span(model.channels).subspan(silent.first_channel, silent.channel_count)) {
+      if (channel.branch < 0) continue;
+      is_unheard[channel.branch] = true;
+      --readers[channel.branch];
+    }
   }
   for (grid::BranchIndex index = 0; index < std::ssize(is_unheard); ++index) {
-    if (!is_unheard[index] || is_read[index]) continue;
+    if (!is_unheard[index] || readers[index] > 0) continue;
     std::string name = estimation::name_of(model, {Subject::branch, index}).channel;
     if (!doubted.contains(name)) continue;
     names_.insert(std::move(name));

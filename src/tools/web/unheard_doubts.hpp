@@ -11,7 +11,11 @@ namespace meridian::web {
 // branches. This tells which of an estimate's doubts no reading of that timestamp is behind.
 class UnheardDoubts {
  public:
-  UnheardDoubts(std::span<const wire::NamedFinding> findings, const grid::Model& model);
+  // `readers` is count_readers() of that model.
+  UnheardDoubts(std::span<const wire::NamedFinding> findings, const grid::Model& model,
+                std::vector<int> readers);
+
+  static std::vector<int> count_readers(const grid::Model& model);  // The channels on each branch.
 
   [[nodiscard]] bool has(const wire::NamedFinding& finding) const;
 
