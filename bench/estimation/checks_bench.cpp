@@ -25,6 +25,8 @@
 #include "rig/recomputation.hpp"
 #include "simulation/script.hpp"
 #include "simulation/world/scada.hpp"
+#include "stage_report.hpp"
+#include "turns.hpp"
 #include "wire/estimate_record.hpp"
 
 namespace meridian::bench {
@@ -56,7 +58,11 @@ struct Options {
   double late_concentrators = 0;
   int every = 0;
   int recompute_every = 12;
+  int wait_ms = 20;
   bool cold = false;
+  bool live = false;
+  bool signed_ahead = false;
+  bool ungraded = false;
   bool weather = false;
   bool baseline = false;
   bool reasons = false;
@@ -74,7 +80,7 @@ struct Result {
   Grade first, all;
   std::vector<double> wall_ms;
   double cpu_ms = 0;
-  std::array<double, estimation::stage_names.size()> stage_ms{};
+  StageReport stages;
   int solves = 0;
   std::int64_t wide_sigmas = 0;
   Digest digest{};  // Of all its estimates.
@@ -126,16 +132,6 @@ void print_row(const std::string& name, Result& result) {
   std::fflush(stdout);
 }
 
-void print_stages(const Result& result) {
-  // In calm and in the storm, at 11,000 buses on one thread of a quiet machine.
-  constexpr std::array budgets_ms{"0.7, 1.0", "2.0, 2.5", "2.0, 5.0", "1.0, 2.2",
-                                  "0.8, 1.5", "1.7, 3.3", "0.4, 0.6"};
-  for (std::size_t stage = 0; stage < result.stage_ms.size(); ++stage) {
-    fmt::print("    {:8} {:5.2f} ms (budget {})\n", estimation::stage_names.at(stage),
-               result.stage_ms.at(stage) / result.all.slots, budgets_ms.at(stage));
-  }
-}
-
 void count_reasons(const estimation::State& state, Result& result) {
   constexpr std::array subjects{"station", "channel", "zero injection", "branch", "breaker", "concentrator"};
   for (const estimation::Finding& finding : state.findings) {
@@ -163,87 +159,134 @@ std::string shares_text(const Result& result) {
                      wide_sigma_pu, std::reduce(result.all.wrong.begin(), result.all.wrong.end()));
 }
 
-// What a replica does between a slot's close and its proposal.
-estimation::StatePtr conclude(estimation::StateEstimator& estimator, const wire::EstimateEncoder& encoder,
-                              const estimation::Readings& readings, const estimation::Remembered* shared,
-                              Digest& digest) {
-  estimation::StatePtr state = estimator.conclude(readings, shared);
-  const Digest own = sha256(encoder.encode({}, *state, estimator.team(), [] { return wire::Frequencies{}; }));
-  std::ranges::transform(digest, own, digest.begin(), std::bit_xor<>());
-  return state;
+using Clock = std::chrono::steady_clock;
+
+double ms_since(Clock::time_point then) {
+  return std::chrono::duration<double, std::milli>(Clock::now() - then).count();
 }
 
-estimation::StatePtr conclude(LargestResidual& estimator, const wire::EstimateEncoder&,
-                              const estimation::Readings& readings, const estimation::Remembered*, Digest&) {
-  return std::make_shared<estimation::State>(estimator.estimate(readings));
+double cpu_ms_since(std::clock_t then) {
+  return 1e3 * static_cast<double>(std::clock() - then) / CLOCKS_PER_SEC;
+}
+
+struct Checked {
+  estimation::StatePtr state;
+  StageReport::Sample cost;
+  double cpu_ms = 0;  // With what follows the proposal.
+};
+
+// What a replica does from a slot's close on.
+Checked check(estimation::StateEstimator& estimator, const wire::EstimateEncoder& encoder,
+              const estimation::Readings& readings, const estimation::Remembered* shared, bool is_scored,
+              Digest& digest) {
+  // The kernel stops a real-time thread that never rests, for 50 ms in every second.
+  if (sched_getscheduler(0) != SCHED_OTHER) std::this_thread::sleep_for(4ms);
+  const auto stages_before = StageReport::so_far(estimator.stage_times());
+  if (is_scored) name_thread("check");  // So that a profile can leave the rest out.
+  const std::clock_t cpu_before = std::clock();
+  const Clock::time_point closed = Clock::now();
+  Checked checked{estimator.conclude(readings, shared), {}};
+  const Clock::time_point concluded = Clock::now();
+  const Digest own =
+      sha256(encoder.encode({}, *checked.state, estimator.team(), [] { return wire::Frequencies{}; }));
+  checked.cost = {.solves = estimator.solves(),
+                  .encode_ms = ms_since(concluded),
+                  .wall_ms = ms_since(closed),
+                  .cpu_ms = cpu_ms_since(cpu_before)};
+  if (is_scored) name_thread("remember");
+  estimator.remember();
+  name_thread("bench");
+  checked.cpu_ms = cpu_ms_since(cpu_before);
+  std::ranges::transform(StageReport::so_far(estimator.stage_times()), stages_before,
+                         checked.cost.stage_ms.begin(), std::minus<>());
+  std::ranges::transform(digest, own, digest.begin(), std::bit_xor<>());
+  return checked;
+}
+
+// Checks one timestamp's readings, and adds the estimate to the digest.
+using Checker = std::function<Checked(const estimation::Readings&, bool is_scored, Digest&)>;
+
+Checker one_solver(const grid::ModelPtr& model, const Options& options) {
+  return [model, is_cold = options.cold, encoder = std::make_shared<wire::EstimateEncoder>(model),
+          memory = std::make_shared<estimation::Memory>(15s),
+          estimator = std::make_shared<estimation::StateEstimator>(
+              model, estimation::EstimatorOptions{.threads = options.threads, .is_steady = !options.cold})](
+             const estimation::Readings& readings, bool is_scored, Digest& digest) {
+    estimator->rearrange(readings.arrangement);
+    if (!is_cold) return check(*estimator, *encoder, readings, nullptr, is_scored, digest);
+    memory->learn(*model, readings);
+    const estimation::Remembered shared = memory->recall(*model, readings);
+    Checked checked = check(*estimator, *encoder, readings, &shared, is_scored, digest);
+    memory->learn(*model, readings.time, checked.state->findings, readings.switched());
+    return checked;
+  };
+}
+
+Checker five_solvers(const grid::ModelPtr& model, const Options& options) {
+  return [signed_ahead = options.signed_ahead, encoder = std::make_shared<wire::EstimateEncoder>(model),
+          turns = std::make_shared<Turns>(model, options.threads)](const estimation::Readings& readings,
+                                                                   bool is_scored, Digest& digest) {
+    estimation::StateEstimator& estimator = turns->begin(readings, signed_ahead);
+    Checked checked = check(estimator, *encoder, readings, &turns->remembered(), is_scored, digest);
+    turns->propose(readings.time, checked.state);
+    return checked;
+  };
+}
+
+Checker largest_residual(const grid::ModelPtr& model, const Options& options) {
+  return [baseline = std::make_shared<LargestResidual>(model, 0.02, options.threads)](
+             const estimation::Readings& readings, bool, Digest&) {
+    const std::clock_t cpu_before = std::clock();
+    const Clock::time_point closed = Clock::now();
+    const auto state = std::make_shared<estimation::State>(baseline->estimate(readings));
+    return Checked{
+        state, {.solves = baseline->solves(), .wall_ms = ms_since(closed)}, cpu_ms_since(cpu_before)};
+  };
 }
 
 // Runs slots [first, last) from the start of scoring.
-template <class Estimator>
-Result run(const grid::ModelPtr& model, const simulation::World& world, Estimator& estimator,
+Result run(const grid::ModelPtr& model, const simulation::World& world, const Checker& checker,
            const Options& options, Slot first, Slot last) {
   const Slot scored_from = options.start() + std::lround(options.from_s * 60);
-  Grader grader(world.model(), 20ms, nullptr);
+  const Duration wait = std::chrono::milliseconds(options.wait_ms);
+  Grader grader(world.model(), wait, nullptr);
   const Recomputer recomputer(*model);
-  const wire::EstimateEncoder encoder(model);
   std::mt19937_64 random(options.seed);
-  estimation::Memory memory(15s);
   Result result;
   for (Slot slot = scored_from + first; slot < scored_from + last; ++slot) {
     if (options.every > 0 ? slot % options.every != 0 : slot % 5 >= 2) continue;
     const auto draw = [&](double share) { return share > 0 && std::bernoulli_distribution(share)(random); };
     std::map<NodeId, bool> is_late;
-    simulation::Snapshot snapshot = take_snapshot(world, slot, 20ms, [&](grid::StationIndex, NodeId via) {
+    simulation::Snapshot snapshot = take_snapshot(world, slot, wait, [&](grid::StationIndex, NodeId via) {
       return is_late.try_emplace(via, draw(options.late_concentrators)).first->second ||
              draw(options.lost_copies);
     });
     for (estimation::StationReading& station : snapshot.readings.stations) {
       if (std::bernoulli_distribution(options.absent)(random)) station = {};
     }
-    if constexpr (requires { estimator.rearrange({}); }) estimator.rearrange(snapshot.readings.arrangement);
-    // The kernel stops a real-time thread that never rests, for 50 ms in every second.
-    if (sched_getscheduler(0) != SCHED_OTHER) std::this_thread::sleep_for(4ms);
-    const auto add_stage_times = [&](double sign) {
-      if constexpr (requires { estimator.stage_times(); }) {
-        for (std::size_t stage = 0; stage < result.stage_ms.size() && slot >= scored_from; ++stage)
-          result.stage_ms.at(stage) +=
-              sign * estimator.stage_times().of(static_cast<estimation::Stage>(stage)).count();
-      }
-    };
-    add_stage_times(-1);
-    if (slot >= scored_from) name_thread("check");  // So that a profile can leave the rest out.
-    const std::clock_t cpu_before = std::clock();
-    const auto before = std::chrono::steady_clock::now();
-    estimation::Remembered shared;
-    if (options.cold) {
-      memory.learn(*model, snapshot.readings);
-      shared = memory.recall(*model, snapshot.readings);
-    }
-    const estimation::StatePtr concluded =
-        conclude(estimator, encoder, snapshot.readings, options.cold ? &shared : nullptr, result.digest);
-    if (options.cold)
-      memory.learn(*model, snapshot.readings.time, concluded->findings, snapshot.readings.switched());
-    const std::chrono::duration<double, std::milli> took = std::chrono::steady_clock::now() - before;
-    if constexpr (requires { estimator.remember(); }) estimator.remember();
-    name_thread("bench");
-    add_stage_times(1);
-    const estimation::State& state = *concluded;
+    Checked checked = checker(snapshot.readings, slot >= scored_from, result.digest);
+    const estimation::State& state = *checked.state;
     if (slot < scored_from) continue;
-    result.cpu_ms += 1e3 * static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
-    result.wall_ms.push_back(took.count());
-    result.solves += estimator.solves();
+    checked.cost.at_s = static_cast<double>(slot - options.start()) / 60;
+    result.stages.add(checked.cost);
+    result.cpu_ms += checked.cpu_ms;
+    result.wall_ms.push_back(checked.cost.wall_ms);
+    result.solves += checked.cost.solves;
+    if (options.reasons) count_reasons(state, result);
+    if (options.ungraded) {
+      ++result.all.slots;
+      continue;
+    }
     result.wide_sigmas +=
         std::ranges::count_if(state.buses, [](const auto& bus) { return bus.sigma_pu > wide_sigma_pu; });
     if (options.list) list_wrong(snapshot, state, slot - options.start());
     Answer answer(state, world.model());
     if (model->network.equipment) answer.switching = reported_state(world, slot);
     Grade grade = grader.grade(world, slot, answer);
-    if (std::is_same_v<Estimator, estimation::StateEstimator> && options.recompute_every > 0 &&
-        result.all.slots % options.recompute_every == 0)
+    if (options.recompute_every > 0 && result.all.slots % options.recompute_every == 0)
       recomputer.check(world, slot, answer, grade);
     result.all.add(grade);
     if (result.first.slots == 0) result.first = result.all;
-    if (options.reasons) count_reasons(state, result);
   }
   return result;
 }
@@ -279,25 +322,26 @@ void run_all(const Options& options) {
     for (const std::string& scenario : options.scenarios) {
       const simulation::World world(model, scenario_for(options, scenario),
                                     {.seed = seed, .start = options.start(), .grid = truth});
-      estimation::StateEstimator estimator(model, {.threads = options.threads, .is_steady = !options.cold});
       Result result =
-          run(model, world, estimator, options,
+          run(model, world, (options.live ? five_solvers : one_solver)(model, options), options,
               options.cold ? 0 : -std::max<long>(std::lround(options.warm_s * 60), 4L * options.every),
               std::max<long>({5, options.every, std::lround(options.seconds * 60)}));
       const std::string name = std::filesystem::path(scenario).stem();
       print_row(fmt::format("{} {}", seed, name), result);
       if (options.digest) fmt::print("    digest {:02x}\n", fmt::join(std::span(result.digest).first(8), ""));
-      if (options.stages) print_stages(result);
+      if (options.stages) result.stages.print(options.threads);
       totals[name].add(result);
       if (!options.baseline) continue;
-      LargestResidual baseline(model, 0.02, options.threads);
-      result = run(model, world, baseline, options, 0, 1);
+      Options unrecomputed = options;
+      unrecomputed.recompute_every = 0;
+      result = run(model, world, largest_residual(model, options), unrecomputed, 0, 1);
       print_row("  largest residual", result);
     }
   }
   for (auto& [name, total] : totals) {
     if (options.seeds > 1) print_row("all " + name, total);
   }
+  if (options.ungraded) return;
   for (const auto& [name, total] : totals)
     fmt::print(stderr, "{}: {} {} {}\n", name, shares_text(total), total.all.unshown_text(share_max),
                total.all.recomputed_text());
@@ -340,15 +384,24 @@ int main(int argc, char** argv) {
       ->check(CLI::NonNegativeNumber);
   app.add_flag("--cold", options.cold,
                "As a replica that has just started: no warm-up, and nothing declared steady");
+  app.add_option("--wait-ms", options.wait_ms, "Frames that are sent later are absent. A correction has 80");
+  app.add_flag(
+      "--live", options.live,
+      "As a cell: five solvers take all timestamps in turn, with one memory and nothing declared steady");
+  app.add_flag("--signed-ahead", options.signed_ahead, "With --live, the signed solve precedes the close");
+  app.add_flag("--ungraded", options.ungraded, "Only times and digests, which is quicker");
   app.add_flag("--weather", options.weather, "Add a swing, and 14% of the stations silent or late");
   app.add_flag("--baseline", options.baseline, "Also run largest-residual removal on the first timestamp");
   app.add_flag("--reasons", options.reasons, "Count the findings by reason");
   app.add_flag("--list", options.list, "Print each wrong value");
   app.add_flag("--digest", options.digest, "Print a hash of the estimates, to see that a change kept them");
-  app.add_flag("--stages", options.stages,
-               "Print each stage's time, beside its budgets in calm and in the storm");
+  app.add_flag("--stages", options.stages, "Print each stage's times, and the slowest timestamps");
   meridian::cli::add_grid_options(app, options.truth);
   CLI11_PARSE(app, argc, argv);
+  if (options.live) {
+    options.every = std::max(options.every, 1);
+    if (app.count("--warm") == 0) options.warm_s = 1.25;  // A current is steady after a second.
+  }
   if (options.scenarios.empty()) options.scenarios.emplace_back("quiet");
   try {
     meridian::bench::run_all(options);
