@@ -3,6 +3,7 @@
 #include "trust/verifying_key.hpp"
 
 #include <gtest/gtest.h>
+#include <openssl/bn.h>
 #include <sodium.h>
 
 #include <random>
@@ -43,8 +44,12 @@ class VerifyingKeys : public ::testing::Test {
     for (std::size_t i = 0; i < checks.size(); ++i)
       checks[i] =
           i == place ? key.begin_check(message, signature) : others_key.begin_check({}, others[i % 3]);
-    VerifyingKey::finish_checks(checks);
-    for (std::size_t i = 0; i < checks.size(); ++i) EXPECT_EQ(checks[i].good, i == place ? good : i % 3 != 0);
+    for (const curve::lanes::Kind kind : curve::lanes::supported()) {
+      std::vector<VerifyingKey::Check> finished = checks;
+      VerifyingKey::finish_checks(finished, kind);
+      for (std::size_t i = 0; i < checks.size(); ++i)
+        EXPECT_EQ(finished[i].good, i == place ? good : i % 3 != 0) << "kind " << static_cast<int>(kind);
+    }
   }
 
   std::mt19937_64 random_{1};
@@ -123,34 +128,134 @@ TEST_F(VerifyingKeys, LeaveOddKeysToLibsodium) {
   }
 }
 
-// The formulas are polynomials, so the two must agree on any numbers, on the curve or off it.
-TEST_F(VerifyingKeys, LanesAddAsTheScalarCodeDoesAtTheLimbsExtremes) {
+TEST_F(VerifyingKeys, HaveATableOnceTheyArePrepared) {
+  const SigningKey signer(draw<Secret>());
+  const VerifyingKey key(signer.public_key()), none(ByteView{});
+  key.prepare();
+  none.prepare();
+  EXPECT_TRUE(key.has_table());
+  EXPECT_FALSE(none.has_table());
+  expect_same(key, signer.public_key(), {}, signer.sign({}), true);
+}
+
+// A number modulo 2^255 - 19 by OpenSSL's arithmetic, which has no limbs to overflow.
+class Exact {
+ public:
+  explicit Exact(const Field& field) {
+    for (const std::uint64_t limb :
+         {field.limb[4], field.limb[3], field.limb[2], field.limb[1], field.limb[0]}) {
+      BN_lshift(number_.get(), number_.get(), 51);
+      BN_add_word(number_.get(), limb);
+    }
+  }
+
+  Exact operator+(const Exact& other) const { return with(BN_mod_add, other); }
+  Exact operator-(const Exact& other) const { return with(BN_mod_sub, other); }
+  Exact operator*(const Exact& other) const { return with(BN_mod_mul, other); }
+  [[nodiscard]] Encoded encode() const {
+    Encoded bytes{};
+    BN_bn2lebinpad(number_.get(), bytes.data(), static_cast<int>(bytes.size()));
+    return bytes;
+  }
+
+ private:
+  [[nodiscard]] Exact with(decltype(BN_mod_add) operation, const Exact& other) const {
+    static const Exact modulus(Field{{Field::mask - 18, Field::mask, Field::mask, Field::mask, Field::mask}});
+    static const std::shared_ptr<BN_CTX> context(BN_CTX_new(), BN_CTX_free);
+    Exact result(curve::zero);
+    operation(result.number_.get(), number_.get(), other.number_.get(), modulus.number_.get(), context.get());
+    return result;
+  }
+
+  std::shared_ptr<BIGNUM> number_{BN_new(), BN_free};
+};
+
+const Exact& pick(bool which, const Exact& if_set, const Exact& otherwise) {
+  return which ? if_set : otherwise;
+}
+
+// The formulas are polynomials, so all must agree on any numbers, on the curve or off it.
+TEST_F(VerifyingKeys, EveryKindOfLanesAddsExactlyAtTheLimbsExtremes) {
   namespace lanes = curve::lanes;
-  if (!lanes::are_supported()) GTEST_SKIP() << "it takes AVX-512 IFMA";
   const auto field = [&] {
-    const std::array<std::uint64_t, 6> edges{
-        0, 1, Field::mask - 18, Field::mask, Field::mask + 1, 2 * Field::mask + 1};
-    const std::size_t kind = random_() % 8;
+    constexpr std::uint64_t low_half = (1 << 26) - 1;
+    const std::array<std::uint64_t, 8> edges{
+        0, 1, low_half, low_half << 26, Field::mask - 18, Field::mask, Field::mask + 1, 2 * Field::mask + 1};
+    const std::size_t kind = random_() % 10;
     Field number;
     for (std::uint64_t& limb : number.limb)
-      limb = kind < 6 ? edges[kind] : kind == 6 ? edges[random_() % 6] : random_() >> 12;
+      limb = kind < 8 ? edges[kind] : kind == 8 ? edges[random_() % 8] : random_() >> 12;
     return number;
   };
-  for (int round = 0; round < 500; ++round) {
+  struct ExactPoint {
+    Exact x{curve::zero}, y{curve::one}, z{curve::one}, t{curve::zero};
+  };
+  struct ExactAddend {
+    Exact sum, difference, product;
+  };
+  for (int round = 0; round < 1000; ++round) {
     std::array<std::array<curve::Addend, lanes::count>, 4> addends;
     std::vector<lanes::Terms> terms(1 + round % addends.size());
-    std::array<curve::Point, lanes::count> sums, expected;
+    std::array<ExactPoint, lanes::count> expected;
     for (std::size_t term = 0; term < terms.size(); ++term) {
       terms[term].negated = static_cast<std::uint8_t>(random_());
       for (int lane = 0; lane < lanes::count; ++lane) {
-        terms[term].addends[lane] = &(addends[term][lane] = {field(), field(), field()});
-        expected[lane].add(addends[term][lane], (terms[term].negated >> lane & 1) != 0);
+        const curve::Addend& addend = addends[term][lane] = {field(), field(), field()};
+        terms[term].addends[lane] = &addend;
+        curve::add_point(expected[lane],
+                         ExactAddend{Exact(addend.sum), Exact(addend.difference), Exact(addend.product)},
+                         (terms[term].negated >> lane & 1) != 0);
       }
     }
-    lanes::add_up(terms, sums);
-    for (int lane = 0; lane < lanes::count; ++lane) {
-      for (const auto part : {&curve::Point::x, &curve::Point::y, &curve::Point::z, &curve::Point::t})
-        ASSERT_EQ((sums[lane].*part).encode(), (expected[lane].*part).encode());
+    for (const lanes::Kind kind : lanes::supported()) {
+      std::vector<curve::Point> sums(round % 3 == 0 ? 1 + random_() % lanes::count : lanes::count);
+      lanes::add_up(kind, terms, sums);
+      for (std::size_t lane = 0; lane < sums.size(); ++lane) {
+        const auto encoded = [](const auto& sum) {
+          return std::array{sum.x.encode(), sum.y.encode(), sum.z.encode(), sum.t.encode()};
+        };
+        ASSERT_EQ(encoded(sums[lane]), encoded(expected[lane])) << "kind " << static_cast<int>(kind);
+      }
+    }
+  }
+}
+
+// Real points whose y has its limbs nearly all full or nearly all empty.
+TEST_F(VerifyingKeys, EveryKindOfLanesAddsExtremePointsAsLibsodiumDoes) {
+  namespace lanes = curve::lanes;
+  std::vector<Encoded> points;
+  for (const std::uint8_t fill : {0x00, 0xFF}) {
+    for (int low = 0; low < 512; ++low) {
+      Encoded point;
+      point.fill(fill);
+      point.front() = static_cast<std::uint8_t>(low);
+      point.back() ^= low < 256 ? 0 : 0x80;
+      if (crypto_core_ed25519_is_valid_point(point.data()) == 1) points.push_back(point);
+    }
+  }
+  ASSERT_GT(points.size(), 20U);
+  std::vector<curve::Addend> addends;
+  addends.reserve(points.size());
+  for (const Encoded& point : points) addends.push_back(curve::Point::decode(point).addend(curve::one));
+  for (int round = 0; round < 100; ++round) {
+    std::vector<lanes::Terms> terms(1 + round % 5);
+    std::array<Encoded, lanes::count> expected;
+    expected.fill({1});
+    for (lanes::Terms& term : terms) {
+      term.negated = static_cast<std::uint8_t>(random_());
+      for (int lane = 0; lane < lanes::count; ++lane) {
+        const std::size_t drawn = random_() % points.size();
+        term.addends[lane] = &addends[drawn];
+        const auto operation =
+            (term.negated >> lane & 1) != 0 ? crypto_core_ed25519_sub : crypto_core_ed25519_add;
+        ASSERT_EQ(operation(expected[lane].data(), expected[lane].data(), points[drawn].data()), 0);
+      }
+    }
+    for (const lanes::Kind kind : lanes::supported()) {
+      std::array<curve::Point, lanes::count> sums;
+      lanes::add_up(kind, terms, sums);
+      for (int lane = 0; lane < lanes::count; ++lane)
+        ASSERT_EQ(sums[lane].encode(), expected[lane]) << "kind " << static_cast<int>(kind);
     }
   }
 }
