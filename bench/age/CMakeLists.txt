@@ -1,4 +1,4 @@
-add_library(meridian_age STATIC measurement.cpp report.cpp usage.cpp)
+add_library(meridian_age STATIC measurement.cpp phases.cpp report.cpp usage.cpp)
 target_link_libraries(meridian_age PUBLIC meridian_rig)
 
 add_executable(age_bench main.cpp)

@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "age/measurement.hpp"
+#include "age/phases.hpp"
 #include "cli/world_options.hpp"
 
 namespace meridian::bench {
@@ -16,7 +17,8 @@ struct Options : MeasurementOptions {
   bool full_feed = false;
   bool require_usable = false;
   std::vector<std::string> kills, freezes;
-  std::filesystem::path timestamps_file;
+  bool phases = false;
+  std::filesystem::path timestamps_file, marks_file;
 };
 
 struct Fault {
@@ -70,7 +72,16 @@ int run_benchmark(Options options) {
   options.trial.span = from_seconds(options.seconds + options.warm_up_s);
   if (options.full_feed) options.audience.taking_everything = options.audience.subscribers;
 
+  std::optional<trace::Recording> recording;
+  if (options.phases || !options.marks_file.empty())
+    recording.emplace(marks_to_expect(options.trial.span, options.audience.subscribers));
+
   const Run run = measure(options);
+  if (recording) {
+    const auto marks = recording->marks(run.from, run.from + std::ssize(run.receptions));
+    if (!options.marks_file.empty()) write_marks(run, marks, options.marks_file);
+    if (options.phases) print_phases(run, marks);
+  }
   if (!options.timestamps_file.empty()) write_timestamps(run, options.timestamps_file);
   const bool all_usable = std::isfinite(usable_ages(run.receptions, run.grades, run.from).quantile_ms(1));
   return print_report(run).empty() && (all_usable || !options.require_usable) ? 0 : 1;
@@ -105,6 +116,8 @@ void define_options(CLI::App& app, Options& options) {
   own(app.add_flag("--check-archive", options.trial.keep_every_frame,
                    "Read every acknowledged frame back afterwards"));
   app.add_flag("--require-usable", options.require_usable, "Fail if any timestamp is skipped or unusable");
+  own(app.add_flag("--phases", options.phases, "Show where each timestamp's time goes"));
+  own(app.add_option("--marks", options.marks_file, "Write a CSV row for each mark that --phases reads"));
   app.add_option("--timestamps", options.timestamps_file, "Write a CSV row for each timestamp to this file");
 }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/trace.hpp"
 #include "gateway/selection.hpp"
 #include "net/run_on.hpp"
 
@@ -127,6 +128,7 @@ class Audience::Subscriber {
   // False if a cell was skipped.
   bool note(const client::Estimate& estimate) {
     Arrival arrival{estimate.slot, wall_clock() - estimate.time, estimate.cells.size() == 1};
+    trace::note(trace::Step::received, estimate.slot, 0, estimate.time + arrival.age);
     takes_one_cell_ = arrival.of_one_cell;
     if (estimate.cells.empty()) arrival.digests = {{1, Reader(estimate.digest).read<std::uint64_t>()}};
     for (const client::CellOutcome& cell : estimate.cells) {

@@ -13,6 +13,8 @@
 #include <system_error>
 #include <utility>
 
+#include "base/trace.hpp"
+
 namespace meridian {
 namespace {
 
@@ -47,6 +49,7 @@ class PosixFile final : public File {
   }
 
   std::size_t read_at(std::uint64_t offset, std::span<std::uint8_t> into) override {
+    const trace::Spell spell(&trace::Clocks::on_disk);
     std::size_t filled = 0;
     while (filled < into.size()) {
       const ssize_t count =
@@ -59,6 +62,7 @@ class PosixFile final : public File {
   }
 
   void write_at(std::uint64_t offset, ByteView bytes) override {
+    const trace::Spell spell(&trace::Clocks::on_disk);
     while (!bytes.empty()) {
       const ssize_t count = TEMP_FAILURE_RETRY(::pwrite(descriptor_, bytes.data(), bytes.size(), offset));
       if (count < 0) fail(path_, "write");
@@ -68,6 +72,7 @@ class PosixFile final : public File {
   }
 
   void sync() override {
+    const trace::Spell spell(&trace::Clocks::on_disk);
     if (::fdatasync(descriptor_) != 0) fail(path_, "sync");
   }
 

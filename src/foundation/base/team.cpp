@@ -8,6 +8,7 @@
 #include <atomic>
 #include <bit>
 #include <chrono>
+#include <latch>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -109,6 +110,10 @@ struct Team::Parts {
   std::atomic<bool> crowded{false};  // When the outermost standby began.
   std::atomic<int> standbys_since_preemption{preemption_memory};
   std::vector<std::thread> helpers;
+  std::vector<pid_t> helper_ids;
+  std::latch started;
+
+  explicit Parts(int count) : helper_ids(count), started(count) {}
 
   // A crowd of lower priority doesn't count: it takes no helper's core, and gains little if they sleep.
   bool cores_are_short() {
@@ -184,11 +189,13 @@ struct Team::Parts {
   }
 };
 
-Team::Team(int threads) : parts_(std::make_unique<Parts>()) {
+Team::Team(int threads) : parts_(std::make_unique<Parts>(std::max(threads - 1, 0))) {
   for (int helper = 1; helper < threads; ++helper) {
     parts_->helpers.emplace_back([this, helper, precedence = own_precedence()] {
       if (precedence) set_precedence(*precedence);
       seat = helper;
+      parts_->helper_ids[helper - 1] = gettid();
+      parts_->started.count_down();
       parts_->help();
     });
   }
@@ -202,6 +209,11 @@ Team::~Team() {
 }
 
 int Team::threads() const { return static_cast<int>(parts_->helpers.size()) + 1; }
+
+std::span<const pid_t> Team::helper_ids() const {
+  parts_->started.wait();
+  return parts_->helper_ids;
+}
 
 Team::Standby::Standby(Team& team) : team_(team) {
   Parts& parts = *team_.parts_;

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <span>
 
 namespace meridian {
 
@@ -17,6 +20,7 @@ class Team {
   ~Team();
 
   [[nodiscard]] int threads() const;
+  [[nodiscard]] std::span<const pid_t> helper_ids() const;  // The kernel's.
 
   // Calls task(0) to task(count - 1), and returns when all have finished.
   template <class Task>

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/trace.hpp"
 
 namespace meridian::net {
 namespace {
@@ -177,6 +178,8 @@ void Loop::run_posted() {
 }
 
 void Loop::flush(bool is_awaited) {
+  if (outputs_.empty()) return;
+  const trace::Spell spell(&trace::Clocks::sending);
   // A system call costs about what encrypting and copying 20 KB does, and waking a thread ten times that.
   constexpr std::size_t call_cost_bytes = 20 << 10;
   std::size_t cost_bytes = 0;

@@ -6,6 +6,7 @@
 #include "base/free_memory.hpp"
 #include "base/log.hpp"
 #include "base/prefetch.hpp"
+#include "base/trace.hpp"
 #include "concentrator/forward/pacer.hpp"
 #include "concentrator/forward/watermark.hpp"
 #include "concentrator/intake.hpp"
@@ -155,6 +156,8 @@ class Concentrator final : public node::Node {
         std::exchange(read_through_, std::min(sockets_read_through, now - devices_behind));
     const Slot before = std::exchange(complete_through_, watermark_.advance(now, read_through_));
     const bool completed = complete_through_ > before;
+    for (Slot slot = std::max(before, complete_through_ - rate().per_second); slot < complete_through_;)
+      trace::mark(trace::Step::gathered, ++slot);
     if (completed) pacer_.note_completion(now - rate().time_of(complete_through_));
     const Instant next_slot_time = rate().time_of(complete_through_ + 1);
     feed_.send_due(now, complete_through_, completed ? Flush::none : pacer_.flush_at(now, next_slot_time));

@@ -5,6 +5,7 @@
 
 #include "archive/receipts/trail_keeper.hpp"
 #include "base/log.hpp"
+#include "base/trace.hpp"
 #include "gateway/admissions.hpp"
 #include "gateway/source.hpp"
 #include "gateway/station_use.hpp"
@@ -296,6 +297,7 @@ class Gateway final : public node::Node {
   }
 
   void preview(CellId cell, const agreement::Decision& proposal) {
+    if (proposal.version == 1) trace::mark(trace::Step::previewed, proposal.slot);
     const PublicationPtr estimate = is_open() ? holdings_.sequences.at(cell).preview(proposal) : nullptr;
     if (estimate) send_to_takers(cell, estimate.get(), [&](Subscriber& one) { one.send_preview(*estimate); });
   }
@@ -308,8 +310,10 @@ class Gateway final : public node::Node {
       open(now, decision.slot);
     }
     Sequencer& sequence = holdings_.sequences.at(cell);
+    if (decision.version == 1) trace::mark(trace::Step::released, decision.slot);
     sequence.add(now, decision);
     serve(now, cell);
+    if (decision.version == 1) trace::mark(trace::Step::served, decision.slot);
     // Best in the lull after a timestamp's last estimate.
     const auto is_done = [&](const auto& entry) { return entry.second.next_slot() > decision.slot; };
     if (decision.version == 1 && abs(now - announced_) > announcement_interval * 3 / 4 &&

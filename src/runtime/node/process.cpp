@@ -9,6 +9,7 @@
 
 #include "base/log.hpp"
 #include "base/team.hpp"
+#include "base/trace.hpp"
 #include "node/mesh.hpp"
 #include "node/metrics.hpp"
 #include "node/stall_guard.hpp"
@@ -182,6 +183,7 @@ void run_node(const site::SitePtr& site, const std::string& name, const Program&
   const site::NodeSpec* self = site->find_node(name);
   if (self == nullptr) throw Error("{}: there is no node named {}", site->folder.string(), name);
   log::configure(name);
+  trace::join_as(self->id);
   if (site->trial) share_machine_with_site();
   MERIDIAN_CHECK(sodium_init() >= 0);
   // Estimates are just past malloc's default threshold, where each one would be mapped, faulted in page by

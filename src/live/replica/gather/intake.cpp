@@ -5,6 +5,7 @@
 
 #include "base/precedence.hpp"
 #include "base/time_limits.hpp"
+#include "base/trace.hpp"
 #include "frames/predecessor.hpp"
 
 namespace meridian::estimator {
@@ -200,6 +201,11 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
   late_proofs_.dispatch(true);
   if (is_plausible(batch.complete_through))
     feed.lag = std::max<Duration>(member_.now() - latest_close(batch.complete_through + 1), 0us);
+  if (trace::is_on()) {
+    for (auto open = slots_.upper_bound(std::max(feed.told_complete(), last_late));
+         open != slots_.end() && open->first <= batch.complete_through; ++open)
+      trace::mark(trace::Step::batch, open->first, via);
+  }
   return feed.on_batch(batch, steady) || can_solve_ahead;
 }
 
@@ -427,9 +433,13 @@ void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
     return member_.watch().wake_at(*open.overtime_ends);
   }
   if (!open.frames_in_at && (is_held_up_by_us(slot, open) || awaits_genuine_frames(slot, open))) return;
-  if (!open.frames_in_at) open.frames_in_at = now;
+  if (!open.frames_in_at) {
+    open.frames_in_at = now;
+    trace::mark(trace::Step::frames_in, slot, feeds_.count_unfinished(slot));
+  }
   if (checking) return;
   open.closed_at = now;
+  trace::mark(trace::Step::closed, slot, open.readings->stations_absent());
   last_signed_absent_ = open.readings->signed_absent();
   if (steady < *open.overtime_ends) feeds_.note_whole_slot();
   feeds_.explain_absences(*open.readings);

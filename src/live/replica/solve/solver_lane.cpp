@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/trace.hpp"
 #include "estimation/analysis.hpp"
 #include "replica/solve/area_frequencies.hpp"
 
@@ -50,6 +51,24 @@ struct SolverLane::Engine {
     packed_key = key;
     packed_frequencies.assign(measured.begin(), measured.end());
     return packed;
+  }
+
+  estimation::StatePtr conclude(agreement::Key key, const estimation::Readings& readings,
+                                const estimation::Remembered& remembered, const std::stop_token& stop) {
+    if (key.version > 1 || !trace::is_on()) return estimator.conclude(readings, &remembered, stop);
+    const auto so_far_us = [&](std::size_t stage) {
+      return static_cast<std::int64_t>(
+          1000 * estimator.stage_times().of(static_cast<estimation::Stage>(stage)).count());
+    };
+    std::array<std::int64_t, estimation::stage_names.size()> before_us{};
+    for (std::size_t stage = 0; stage < before_us.size(); ++stage) before_us[stage] = so_far_us(stage);
+    trace::mark(trace::Step::check_began, key.slot, 0, estimator.team().helper_ids());
+    estimation::StatePtr state = estimator.conclude(readings, &remembered, stop);
+    for (std::size_t stage = 0; stage < before_us.size(); ++stage)
+      trace::note(trace::Step::stage, key.slot,
+                  static_cast<int>((so_far_us(stage) - before_us[stage]) * trace::stages_max + stage));
+    trace::mark(trace::Step::check_ended, key.slot, estimator.solves(), estimator.team().helper_ids());
+    return state;
   }
 
   void catch_up(const StepStore& store, Instant time) {
@@ -181,16 +200,21 @@ void SolverLane::solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& 
   start_ahead(
       worker_, *input->setting, ahead_,
       [this, slot, input, remembered = recall_for(*input), stop = stop_ahead_.get_token()](Engine& engine) {
+        trace::mark(trace::Step::ahead_began, slot);
         engine.catch_up(setup_.steps, input->readings.time);
         const estimation::StatePtr state = engine.estimator.solve_ahead(input->readings, &remembered, stop);
         if (!stop.stop_requested()) engine.pack({slot, 1}, label(), state, *input);
+        trace::mark(trace::Step::ahead_ended, slot);
       });
 }
 
-void SolverLane::solve_signed_ahead(node::Worker& beside, const std::shared_ptr<const SlotInput>& input) {
+void SolverLane::solve_signed_ahead(node::Worker& beside, Slot slot,
+                                    const std::shared_ptr<const SlotInput>& input) {
   start_ahead(beside, *input->setting, signed_ahead_,
-              [input, remembered = recall_for(*input)](Engine& engine) {
+              [slot, input, remembered = recall_for(*input)](Engine& engine) {
+                trace::mark(trace::Step::signed_began, slot);
                 engine.estimator.solve_signed_ahead(input->readings, &remembered);
+                trace::mark(trace::Step::signed_ended, slot);
               });
 }
 
@@ -225,10 +249,11 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
         if (const EnginePtr before = std::move(job->former))
           job->engine->estimator.take_over_from(before->estimator);
         job->engine->catch_up(setup_.steps, slot.readings.time);
-        job->state = job->engine->estimator.conclude(slot.readings, &remembered, stop);
+        job->state = job->engine->conclude(key, slot.readings, remembered, stop);
         if (!job->state) return;
         job->value = job->engine->pack(key, label(),
                                        is_confirmed ? job->state : with_unconfirmed_model(*job->state), slot);
+        if (key.version == 1) trace::mark(trace::Step::packed, key.slot);
       },
       [this, job, key](Instant now) {
         busy_ = false;
@@ -245,6 +270,7 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
         job->engine->estimator.remember();
         if (key.version == 1 && steps.wants_newer(job->input->readings.time))
           steps.keep(job->engine->estimator.learnt_steps());
+        if (key.version == 1) trace::mark(trace::Step::remembered, key.slot);
       });
 }
 

@@ -50,7 +50,7 @@ class SolverLane {
   void solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& input);
   // False for a while after several of the first kind in a row were of no use, and held up their solves.
   [[nodiscard]] bool head_starts_pay() const { return record_.pays(); }
-  void solve_signed_ahead(node::Worker& beside, const std::shared_ptr<const SlotInput>& input);
+  void solve_signed_ahead(node::Worker& beside, Slot slot, const std::shared_ptr<const SlotInput>& input);
 
  private:
   struct Engine;

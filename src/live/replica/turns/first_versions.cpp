@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/trace.hpp"
+
 namespace meridian::estimator {
 namespace {
 
@@ -321,6 +323,7 @@ void FirstVersions::advance() {
     member_.voter().take_over({chosen->first, 1});
   const auto input = chosen->second.begin_solve(1);
   lane_.solve({chosen->first, 1}, input);
+  trace::mark(trace::Step::submitted, chosen->first, place(chosen->first));
   bases_.announce({chosen->first, 1}, *input);
 }
 
@@ -334,7 +337,7 @@ void FirstVersions::solve_ahead(Slot slot, OpenSlot& open) {
       !open.readings->has_rivals() && lane_.head_starts_pay()) {
     lane_.solve_ahead(slot, open.readings->snapshot());
   } else {
-    lane_.solve_signed_ahead(signed_worker_, open.readings->snapshot());
+    lane_.solve_signed_ahead(signed_worker_, slot, open.readings->snapshot());
   }
 }
 
@@ -345,6 +348,7 @@ void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::
     const int ahead = member_.line().awaited_ahead(key.slot);
     const bool waited =
         ahead == 1 && waits_as_twin(key.slot, found->second) && has_waited(key.slot, found->second);
+    trace::mark(trace::Step::proposed, key.slot);
     member_.voter().offer(key, value, waited || is_ours_to_propose(key.slot) ? 0 : ahead);
     found->second.solved_at = member_.now();
   }
@@ -355,6 +359,7 @@ void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::
 }
 
 void FirstVersions::on_decided(Slot slot, const OpenSlot& open, bool ours) {
+  trace::mark(trace::Step::decided, slot, ours ? 1 : 0);
   // A twin's needless solve would make its own next turn late, and so set that turn's twin going too.
   lane_.abandon({slot, 1});
   const Instant time = settings_.rate.time_of(slot);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/trace.hpp"
 #include "simulation/stations/linked_station.hpp"
 #include "simulation/stations/plain_device.hpp"
 
@@ -109,6 +110,9 @@ Sighting Crew::tell_made(Instant now, StationId station, const Report& report, B
 
 void Crew::tell_sent(Instant now, Instant due, Sighting sighting) {
   if (sighting.what == Happening::sent) figures_.lateness.add(now - due);
+  if (sighting.what == Happening::sent && trace::is_on() &&
+      due <= world_->rate().time_of(sighting.slot) + site_->settings.wait)
+    last_left_[sighting.slot % last_left_.size()] = now;
   sighting.time = now;
   tell(sighting);
 }
@@ -120,6 +124,9 @@ void Crew::begin_slot(Instant now, Slot slot) {
     figures_.left_out += devices_.size() * (rate.at_or_after(now) - slot);
     slot = rate.at_or_after(now);
   }
+  const Slot past = slot - std::ssize(last_left_) + 1;
+  if (const Instant left = std::exchange(last_left_[past % last_left_.size()], {}); left != Instant{})
+    trace::note(trace::Step::left, past, 0, left);
   const auto moment = std::make_shared<const Moment>(world_->at(slot));
   const Duration tick = ticks_.time_of(1).time_since_epoch();
   for (int batch = 0; batch < batches; ++batch) {

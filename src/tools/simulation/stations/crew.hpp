@@ -120,6 +120,7 @@ class Crew {
   std::vector<Agenda::node_type> spare_ticks_;
   HeldDatagram holding_;
   Report report_;
+  std::array<Instant, 16> last_left_{};  // Of the punctual frames of recent slots, for the trace.
   net::Timer timer_;
 };
 
