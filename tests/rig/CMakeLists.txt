@@ -1,3 +1,3 @@
 if(MERIDIAN_BENCHMARKS)
-  meridian_tests(rig meridian_rig meridian_gateway)
+  meridian_tests(rig meridian_age meridian_gateway)
 endif()
