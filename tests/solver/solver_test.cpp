@@ -228,6 +228,40 @@ TEST(Solver, FollowsBranchesIntoRegionsThatWereUnobservable) {
   EXPECT_GT(woken, 50);
 }
 
+TEST(Observability, AnswersAfterAnyChangesAsItDoesAtFirst) {
+  using enum Observability::WeakRows;
+  for (int seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    const grid::Model model = with_random_stations(awkward_network(120, dice), dice.between(0.05, 0.6), dice);
+    std::vector<InnerNode> inner_nodes;
+    for (BranchIndex branch = 0; branch < std::ssize(model.network.branches); ++branch) {
+      if (model.network.branches[branch].tap != 1) inner_nodes.push_back({branch, 1});
+    }
+    const auto rows = std::make_shared<const Rows>(model, inner_nodes);
+    const auto weak_rows = seed % 2 == 0 ? count : left_out;
+    Observability kept(rows, {}, weak_rows);
+    Flags present(rows->size(), 1);
+    Flags open = rows->out_of_service();
+    for (int round = 0; round < 100; ++round) {
+      for (int changes = dice.below(round % 10 == 0 ? 200 : 5); changes > 0; --changes)
+        present[dice.below(rows->size())] = dice.chance(0.7) ? 1 : 0;
+      for (int changes = dice.below(3); changes > 0; --changes)
+        open[dice.below(rows->branch_count())] = dice.chance(0.15) ? 1 : 0;
+      Observability fresh(rows, {}, weak_rows);
+      ASSERT_EQ(kept.analyse(present, open), fresh.analyse(present, open)) << round;
+      ASSERT_EQ(kept.useful_rows(), fresh.useful_rows()) << round;
+      ASSERT_EQ(kept.free_buses(), fresh.free_buses()) << round;
+      if (weak_rows == left_out || round % 10 != 9) continue;
+      std::vector<double> variances(present.size());
+      std::ranges::transform(present, variances.begin(),
+                             [](std::uint8_t is) { return is != 0 ? 1 : absent; });
+      ASSERT_EQ(kept.analyse(present, open),
+                Reference(model, std::vector<Complex>(present.size()), variances, open).observable());
+    }
+  }
+}
+
 TEST(Solver, GivesTheSameBitsWhateverTheThreadsAndHistory) {
   Dice dice(5);
   Bench bench = awkward(2500, dice);
@@ -264,7 +298,6 @@ TEST(Solver, GivesTheSameBitsWhenItFactorsOnlyWhatChanged) {
                     absent);
       if (round % 5 == 3) problem.branch_open[random() % problem.branch_open.size()] ^= 1;
       if (round % 10 == 4) again.solve(problem, Want::voltages_only);
-      if (round % 7 == 0) again.expect(Flags(bench.rows->size(), 1), bench.rows->out_of_service());
       ASSERT_TRUE(same_bits(afresh.solve(problem), again.solve_again(problem, changed))) << round;
     }
   }

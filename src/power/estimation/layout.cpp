@@ -209,17 +209,6 @@ void describe_channels(Layout& layout) {
 
 }  // namespace
 
-Lists::Lists(const Nested& lists) {
-  std::size_t size = 0;
-  for (const auto& list : lists) size += list.size();
-  first_.reserve(lists.size() + 1);
-  items_.reserve(size);
-  for (const auto& list : lists) {
-    items_.insert(items_.end(), list.begin(), list.end());
-    first_.push_back(static_cast<std::int32_t>(items_.size()));
-  }
-}
-
 BranchWords BranchWords::with(const grid::Model& model, std::span<const BranchIndex> switched) const {
   BranchWords words{.open = open, .said_open = said_open, .shed = shed};
   for (const BranchIndex branch : switched) words.open[branch] ^= 1;

@@ -8,6 +8,7 @@
 #include "estimation/readings.hpp"
 #include "grid/model.hpp"
 #include "grid/topology.hpp"
+#include "solver/lists.hpp"
 #include "solver/memory.hpp"
 #include "solver/rows.hpp"
 
@@ -18,33 +19,10 @@ using grid::BusIndex;
 using grid::ChannelIndex;
 using grid::StationIndex;
 using solver::Flags;
+using solver::Lists;
 using solver::NodeIndex;
 using solver::RowIndex;
 using solver::Stream;
-
-// For each key from 0, a list of indices.
-class Lists {
- public:
-  Lists() = default;
-  explicit Lists(const std::vector<std::vector<std::int32_t>>& lists);
-
-  [[nodiscard]] std::span<const std::int32_t> operator[](std::int32_t key) const {
-    return {items_.data() + first_[key], items_.data() + first_[key + 1]};
-  }
-  // Before a search that reads many of them out of order.
-  [[gnu::always_inline]] void fetch() const {
-    solver::fetch_whole(first_);
-    solver::fetch_whole(items_);
-  }
-  // Those of all the keys in [begin, end).
-  [[nodiscard]] std::span<const std::int32_t> between(std::int32_t begin, std::int32_t end) const {
-    return {items_.data() + first_[begin], items_.data() + first_[end]};
-  }
-
- private:
-  Stream<std::int32_t> first_{0};
-  Stream<std::int32_t> items_;
-};
 
 // A channel as the checks need it, without the strings of grid::Channel.
 struct Meter {

@@ -19,19 +19,6 @@ inline bool same_flags(FlagsView a, FlagsView b) {
   return a.size() == b.size() && std::equal(a.data(), a.data() + a.size(), b.data());
 }
 
-// Calls visit(index) where two lists of one length differ. Quick when that is seldom.
-template <class Visit>
-void for_each_difference(FlagsView a, FlagsView b, const Visit& visit) {
-  constexpr std::size_t piece = 64;
-  for (std::size_t begin = 0; begin < a.size(); begin += piece) {
-    const std::size_t count = std::min(piece, a.size() - begin);
-    if (same_flags(a.subspan(begin, count), b.subspan(begin, count))) continue;
-    for (std::size_t index = begin; index < begin + count; ++index) {
-      if (a[index] != b[index]) visit(static_cast<std::int32_t>(index));
-    }
-  }
-}
-
 // A bit for each of up to 64 bytes that is not 0.
 [[gnu::always_inline]] inline std::uint64_t bits_of(std::span<const std::byte> bytes) {
   static_assert(std::endian::native == std::endian::little);
@@ -56,6 +43,22 @@ void for_each_set(std::span<const std::byte> bytes, const Visit& visit) {
     std::uint64_t bits =
         begin + piece <= bytes.size() ? bits_of(bytes.subspan(begin, piece)) : bits_of(bytes.subspan(begin));
     for (; bits != 0; bits &= bits - 1) visit(static_cast<std::int32_t>(begin) + std::countr_zero(bits));
+  }
+}
+
+// Calls visit(index) where two lists of one length differ. That must change no later flag.
+template <class Visit>
+void for_each_difference(FlagsView a, FlagsView b, const Visit& visit) {
+  constexpr std::size_t piece = 64;
+  std::size_t begin = 0;
+  for (std::array<std::byte, piece> unlike; begin + piece <= a.size(); begin += piece) {
+    for (std::size_t at = 0; at < piece; ++at)
+      unlike[at] = static_cast<std::byte>(a[begin + at] ^ b[begin + at]);
+    for (std::uint64_t bits = bits_of(unlike); bits != 0; bits &= bits - 1)
+      visit(static_cast<std::int32_t>(begin) + std::countr_zero(bits));
+  }
+  for (; begin < a.size(); ++begin) {
+    if (a[begin] != b[begin]) visit(static_cast<std::int32_t>(begin));
   }
 }
 

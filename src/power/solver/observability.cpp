@@ -3,24 +3,24 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/shared_results.hpp"
 #include "grid/disjoint_sets.hpp"
-#include "solver/memory.hpp"
+#include "solver/lists.hpp"
 #include "solver/null_space.hpp"
 
 namespace meridian::solver {
 
+// A voltage gives its bus, and so does a current from a bus that has a voltage. Those buses are *in sight*,
+// and are most of the grid. The others fall into small *pockets*, which no row joins. A pocket's answer
+// depends on its own rows alone, and they are always taken in one order. So only the pockets that a change
+// touches are worked out again, and the answer is the same whatever was asked before.
 struct Observability::Parts {
-  struct Voltage {
-    RowIndex row;
-    BusIndex bus;
-  };
-  struct Current {
-    RowIndex row;
+  struct View {
     BusIndex near;
-    BusIndex far;
+    BusIndex far;  // -1 for a voltage.
   };
   // A row's buses as the branches stand now, each once, with coefficients that are not 0.
   struct Span {
@@ -33,17 +33,19 @@ struct Observability::Parts {
     std::vector<modular::Residue> coefficients;
   };
   struct Tables {
-    std::vector<Voltage> voltages;
-    std::vector<Current> currents;
-    std::vector<RowIndex> injections;
+    Stream<View> views;  // By channel.
     Terms modelled;
-    std::vector<std::int32_t> first_on_branch;
-    std::vector<RowIndex> rows_on_branch;
+    Lists rows_at;  // By bus: all but its voltages, whatever the branches' states.
+    Lists rows_on;  // By branch.
     // Zero injections that are of no use even with every row present stay so, until a branch changes in their
-    // region: the connected buses that were unobservable then. For a small subset that is most of them.
+    // region: the connected buses that were unobservable then. Without them, its pockets are small.
     Flags dormant;                                    // By row.
     std::vector<std::int32_t> region_of;              // By row; -1 for none.
     std::vector<std::vector<RowIndex>> dormant_rows;  // By region.
+  };
+  struct Sight {
+    std::int32_t voltages = 0;
+    std::int32_t views = 0;  // Those, and the currents that give it.
   };
 
   RowsPtr rows;
@@ -55,17 +57,23 @@ struct Observability::Parts {
   Flags counts;    // By row: in the subset, awake, and it says something.
   std::map<std::int32_t, int> changed_rows;  // By region, once for each branch that is not as in the model.
 
-  // The last question. Many timestamps repeat it.
-  Flags present;
+  // The last question, and its answer.
   Flags branch_open;
-  bool useful_known = false;
-
+  Flags active;          // By row: it is present, and counts.
+  Stream<Sight> sights;  // By bus.
+  Flags in_sight;
   Flags observable;
   Flags useful;
   Flags free;
 
-  // What no row settles at sight: a system of `pending` rows in the `unknown` buses.
-  std::vector<RowIndex> loose;
+  // What is to be worked out again.
+  Flags now_active;
+  std::vector<BusIndex> touched;  // A row there has changed, or whether it is in sight.
+  std::vector<BusIndex> reopened;
+  Flags is_reopened;  // By bus.
+  Flags is_due;       // By row.
+
+  // What no row settles alone: a system of `pending` rows in the `unknown` buses.
   std::vector<RowIndex> pending;
   std::vector<BusIndex> unknown;
   std::vector<std::int32_t> column_of;  // By bus; -1 if it is not in the system.
@@ -79,50 +87,46 @@ struct Observability::Parts {
   [[nodiscard]] const Terms& terms_of(Span span) const {
     return span.is_switched ? switched : tables->modelled;
   }
+  [[nodiscard]] std::span<const BusIndex> buses_of(RowIndex row) const {
+    const Span span = spans[row];
+    return {terms_of(span).buses.data() + span.first, static_cast<std::size_t>(span.count)};
+  }
   void make_room(RowIndex row, Terms& list);
   void merge_terms(RowIndex row, Terms& list);
   void find_dormant_rows();
   void switch_branch(BranchIndex branch);
 
-  std::span<const RowIndex> follow_channels();
+  void answer(FlagsView present);
+  void count_view(BusIndex bus, int change);
+  void flip(RowIndex row);
+  void reopen_pockets();
   bool settles(RowIndex row);
-  void answer();
+  void find_observable_buses();
   void find_useful_rows();
 };
 
 void Observability::Parts::list_rows(FlagsView subset) {
-  std::vector<RowIndex> channels;
   std::vector<std::vector<RowIndex>> on_branch(rows->branch_count());
+  std::vector<std::vector<RowIndex>> at_bus(observable.size());
+  tables->views.resize(rows->channel_count());
   for (RowIndex row = 0; row < rows->size(); ++row) {
     if (!subset.empty() && subset[row] == 0) continue;
     const std::span<const Term> terms = rows->terms(row);
-    if (row >= rows->channel_count()) {
-      tables->injections.push_back(row);
-    } else if (terms.size() == 1) {
-      tables->voltages.push_back({row, terms[0].bus});
+    if (row < rows->channel_count()) {
+      tables->views[row] = {terms.front().*unknown_of, terms.size() == 1 ? -1 : terms.back().*unknown_of};
       counts[row] = 1;
-    } else {
-      tables->currents.push_back({row, terms[0].*unknown_of, terms[1].*unknown_of});
-      channels.push_back(row);
+      if (terms.size() == 1) continue;
+    }
+    make_room(row, tables->modelled);
+    merge_terms(row, tables->modelled);
+    for (const Term& term : terms) {
+      if (term.branch >= 0 && term.bus == rows->bus_of(row)) on_branch[term.branch].push_back(row);
+      std::vector<RowIndex>& listed = at_bus[term.*unknown_of];
+      if (listed.empty() || listed.back() != row) listed.push_back(row);
     }
   }
-  // Rows of one length come together, so that their loops are predicted.
-  std::ranges::stable_sort(tables->injections, {}, [&](RowIndex row) { return rows->terms(row).size(); });
-  for (const std::vector<RowIndex>* list : {&tables->injections, &channels}) {
-    for (const RowIndex row : *list) {
-      make_room(row, tables->modelled);
-      merge_terms(row, tables->modelled);
-      for (const Term& term : rows->terms(row)) {
-        if (term.branch >= 0 && term.bus == rows->bus_of(row)) on_branch[term.branch].push_back(row);
-      }
-    }
-  }
-  tables->first_on_branch.push_back(0);
-  for (const std::vector<RowIndex>& list : on_branch) {
-    tables->rows_on_branch.insert(tables->rows_on_branch.end(), list.begin(), list.end());
-    tables->first_on_branch.push_back(static_cast<std::int32_t>(tables->rows_on_branch.size()));
-  }
-  loose.resize(tables->currents.size() + 1);
+  tables->rows_on = Lists(on_branch);
+  tables->rows_at = Lists(at_bus);
 }
 
 void Observability::Parts::make_room(RowIndex row, Terms& list) {
@@ -156,13 +160,12 @@ void Observability::Parts::merge_terms(RowIndex row, Terms& list) {
 }
 
 void Observability::Parts::find_dormant_rows() {
-  present.assign(rows->size(), 1);
-  answer();
-  find_useful_rows();
+  const Flags all(rows->size(), 1);
+  answer(all);
 
   grid::DisjointSets connected(observable.size());
   std::vector<BusIndex> unobservable_bus(rows->size(), -1);
-  for (const RowIndex row : tables->rows_on_branch) {
+  for (const RowIndex row : tables->rows_on.between(0, rows->branch_count())) {
     for (const Term& term : rows->terms(row)) {
       const BusIndex bus = term.*unknown_of;
       if (observable[bus] != 0) continue;
@@ -180,16 +183,14 @@ void Observability::Parts::find_dormant_rows() {
     tables->dormant[row] = 1;
     counts[row] = 0;
   }
-  std::ranges::stable_sort(tables->injections, {}, [&](RowIndex row) {
-    return tables->dormant[row] != 0 ? tables->region_of[row] : -1;
-  });
+  answer(all);
 }
 
 void Observability::Parts::switch_branch(BranchIndex branch) {
   branch_open[branch] ^= 1;
   const int change = branch_open[branch] != rows->out_of_service()[branch] ? 1 : -1;
-  for (int at = tables->first_on_branch[branch]; at < tables->first_on_branch[branch + 1]; ++at) {
-    const RowIndex row = tables->rows_on_branch[at];
+  for (const RowIndex row : tables->rows_on[branch]) {
+    if (active[row] != 0) flip(row);  // It comes back with its new terms.
     if (!spans[row].is_switched) make_room(row, switched);
     spans[row].is_switched = true;
     merge_terms(row, switched);
@@ -201,41 +202,65 @@ void Observability::Parts::switch_branch(BranchIndex branch) {
   }
 }
 
-// A voltage gives its bus, and a current from a known bus gives the far one. That is most of the grid, so
-// these loops have no branches to mispredict.
-std::span<const RowIndex> Observability::Parts::follow_channels() {
-  std::ranges::fill(observable, 0);
-  useful.resize(present.size());
-  std::transform(present.data(), present.data() + present.size(), counts.data(), useful.data(),
-                 std::bit_and{});
-  std::uint8_t* const known = observable.data();
-  const std::uint8_t* const usable = useful.data();
-  for (const Voltage& voltage : tables->voltages) {
-    fetch_ahead(&voltage, 1);
-    known[voltage.bus] |= usable[voltage.row];
-  }
+void Observability::Parts::count_view(BusIndex bus, int change) {
+  const int views = sights[bus].views += change;
+  if (views == 0 || views == change) touched.push_back(bus);
+}
 
-  RowIndex* next = loose.data();
-  for (const Current& listed : tables->currents) {
-    fetch_ahead(&listed, 1);
-    const Current current = listed;
-    const int flows = usable[current.row];
-    const int from_known = known[current.near];
-    known[current.far] |= flows & from_known;
-    *next = current.row;
-    next += flows & (from_known ^ 1);
+void Observability::Parts::flip(RowIndex row) {
+  useful[row] = active[row] ^= 1;  // Unless it turns out to be in a pocket.
+  const int change = active[row] != 0 ? 1 : -1;
+  if (row >= rows->channel_count()) {
+    for (const BusIndex bus : buses_of(row)) touched.push_back(bus);
+    return;
   }
-  return {loose.data(), next};
+  const auto [near, far] = tables->views[row];
+  if (far >= 0) {
+    if (sights[near].voltages > 0) return count_view(far, change);
+    touched.push_back(near);
+    touched.push_back(far);
+    return;
+  }
+  const int voltages = sights[near].voltages += change;
+  count_view(near, change);
+  if (voltages != 0 && voltages != change) return;
+  for (const RowIndex other : tables->rows_at[near]) {
+    if (other < rows->channel_count() && active[other] != 0 && tables->views[other].near == near)
+      count_view(tables->views[other].far, change);
+  }
+}
+
+// Forgets the answer in each pocket that has a touched bus, or had one that is now in sight.
+void Observability::Parts::reopen_pockets() {
+  reopened.clear();
+  const auto reopen = [&](BusIndex bus) {
+    if (std::exchange(is_reopened[bus], 1) == 0) reopened.push_back(bus);
+  };
+  for (const BusIndex bus : touched) {
+    const std::uint8_t is_in_sight = sights[bus].views > 0 ? 1 : 0;
+    if ((std::exchange(in_sight[bus], is_in_sight) & is_in_sight) == 0) reopen(bus);
+  }
+  touched.clear();
+  for (std::size_t next = 0; next < reopened.size(); ++next) {
+    for (const RowIndex row : tables->rows_at[reopened[next]]) {
+      if (active[row] <= is_due[row]) continue;
+      is_due[row] = 1;
+      for (const BusIndex bus : buses_of(row)) {
+        if (in_sight[bus] == 0) reopen(bus);
+      }
+    }
+  }
+  for (const BusIndex bus : reopened) {
+    is_reopened[bus] = 0;
+    observable[bus] = in_sight[bus];
+  }
 }
 
 // A row with one unknown bus gives that bus. False if it has more.
 bool Observability::Parts::settles(RowIndex row) {
-  const Span span = spans[row];
-  const std::vector<BusIndex>& buses = terms_of(span).buses;
-  prefetch(buses.data() + span.first, 256);
   int unknowns = 0;
   BusIndex sum = 0;
-  for (const BusIndex bus : std::span(buses).subspan(span.first, span.count)) {
+  for (const BusIndex bus : buses_of(row)) {
     const int is_unknown = observable[bus] ^ 1;
     unknowns += is_unknown;
     sum ^= bus & -is_unknown;
@@ -244,16 +269,13 @@ bool Observability::Parts::settles(RowIndex row) {
   return unknowns <= 1;
 }
 
-void Observability::Parts::answer() {
-  useful_known = false;
+void Observability::Parts::find_observable_buses() {
   pending.clear();
-  for (const RowIndex row : follow_channels()) {
+  for_each_set(std::as_bytes(std::span(is_due)), [&](RowIndex row) {
+    is_due[row] = 0;
+    useful[row] = 1;
     if (!settles(row)) pending.push_back(row);
-  }
-  prefetch(spans.data(), rows->channel_count(), rows->size() - rows->channel_count());
-  for (const RowIndex row : tables->injections) {
-    if (useful[row] != 0 && !settles(row)) pending.push_back(row);
-  }
+  });
   std::erase_if(pending, [&](RowIndex row) { return settles(row); });
 
   for (const RowIndex row : pending) prefetch(terms_of(spans[row]).coefficients.data(), spans[row].first);
@@ -282,8 +304,6 @@ void Observability::Parts::answer() {
 // The unobservable buses cancel in a combination of rows exactly when its factors solve their transposed
 // system.
 void Observability::Parts::find_useful_rows() {
-  if (useful_known) return;
-  useful_known = true;
   std::erase_if(entries, [&](const auto& entry) { return observable[unknown[entry.column]] != 0; });
   const auto row_count = static_cast<int>(pending.size());
   const auto column_count = static_cast<int>(unknown.size());
@@ -298,9 +318,19 @@ void Observability::Parts::find_useful_rows() {
     if (useful[pending[entry.row]] != 0) selection.push_back(entry);
   }
   null_space.analyse(selection, row_count, column_count);
-  std::ranges::transform(observable, free.begin(), [](std::uint8_t known) { return known ^ 1; });
+  for (const BusIndex bus : reopened) free[bus] = observable[bus] ^ 1;
   for (const NullSpace::Entry& entry : selection)
     free[unknown[entry.column]] = null_space.free(entry.column) ? 1 : 0;
+}
+
+void Observability::Parts::answer(FlagsView present) {
+  std::transform(present.data(), present.data() + present.size(), counts.data(), now_active.data(),
+                 std::bit_and{});
+  for_each_difference(now_active, active, [&](RowIndex row) { flip(row); });
+  reopen_pockets();
+  if (reopened.empty()) return;
+  find_observable_buses();
+  find_useful_rows();
 }
 
 Observability::Parts::Parts(RowsPtr all_rows, FlagsView subset, WeakRows weak_rows)
@@ -309,14 +339,20 @@ Observability::Parts::Parts(RowsPtr all_rows, FlagsView subset, WeakRows weak_ro
       spans(rows->size()),
       counts(rows->size()),
       branch_open(rows->out_of_service()),
-      observable(weak_rows == WeakRows::left_out ? rows->node_count() : rows->bus_count()),
-      free(observable.size()),
-      column_of(observable.size(), -1) {
+      active(rows->size()),
+      sights(weak_rows == WeakRows::left_out ? rows->node_count() : rows->bus_count()),
+      in_sight(sights.size()),
+      observable(sights.size()),
+      useful(rows->size()),
+      free(sights.size(), 1),
+      now_active(rows->size()),
+      is_reopened(sights.size()),
+      is_due(rows->size()),
+      column_of(sights.size(), -1) {
   tables->dormant.resize(rows->size());
   tables->region_of.assign(rows->size(), -1);
   list_rows(subset);
   find_dormant_rows();
-  answer();
 }
 
 // An original keeps its rows alive, so their address can't be another model's while it lasts.
@@ -335,24 +371,15 @@ const Flags& Observability::analyse(FlagsView present, FlagsView branch_open) {
   Parts& parts = *parts_;
   MERIDIAN_CHECK(std::ssize(present) == parts.rows->size() &&
                  std::ssize(branch_open) == parts.rows->branch_count());
-  if (same_flags(branch_open, parts.branch_open) && same_flags(present, parts.present))
-    return parts.observable;
   for_each_difference(branch_open, parts.branch_open,
                       [&](BranchIndex branch) { parts.switch_branch(branch); });
-  parts.present.assign(present.begin(), present.end());
-  parts.answer();
+  parts.answer(present);
   return parts.observable;
 }
 
-const Flags& Observability::useful_rows() const {
-  parts_->find_useful_rows();
-  return parts_->useful;
-}
+const Flags& Observability::useful_rows() const { return parts_->useful; }
 
-const Flags& Observability::free_buses() const {
-  parts_->find_useful_rows();
-  return parts_->free;
-}
+const Flags& Observability::free_buses() const { return parts_->free; }
 
 const Flags& Observability::dormant_rows() const { return parts_->tables->dormant; }
 

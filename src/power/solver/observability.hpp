@@ -7,6 +7,7 @@
 namespace meridian::solver {
 
 // Decides which buses a set of rows determines, exactly: no threshold and no rounding. One caller at a time.
+// A question costs as much as it differs from the last one, and its answer doesn't depend on that one.
 class Observability {
  public:
   // Without the weak rows, a voltage isn't known across a tap changer, and what is by bus here is by node.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <tuple>
 
 #include "base/error.hpp"
 #include "solver/equations.hpp"
@@ -164,13 +163,8 @@ const Solution& Solver::Parts::solve(const Problem& problem, Want want, FlagsVie
 
 const Solution& Solver::solve(const Problem& problem, Want want) { return parts_->solve(problem, want, {}); }
 
-const Solution& Solver::solve_again(const Problem& problem, FlagsView changed) {
-  return parts_->solve(problem, Want::everything, changed);
-}
-
-void Solver::expect(FlagsView present, FlagsView branch_open) {
-  parts_->observability.analyse(present, branch_open);
-  std::ignore = parts_->observability.useful_rows();
+const Solution& Solver::solve_again(const Problem& problem, FlagsView changed, Want want) {
+  return parts_->solve(problem, want, changed);
 }
 
 Complex Solver::covariance(NodeIndex a, NodeIndex b) const {

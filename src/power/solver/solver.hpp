@@ -84,11 +84,7 @@ class Solver {
   const Solution& solve(const Problem& problem, Want want = Want::everything);
   // The same, where `changed` marks the rows that may differ from the last call's. Only the parts of the
   // elimination tree that have a row that differs, and those above them, are assembled and factored again.
-  const Solution& solve_again(const Problem& problem, FlagsView changed);
-
-  // A head start, while the next problem's numbers are worked out: it will have these rows (by row) and
-  // branches. If it has others, only time is lost. It changes nothing that the members below say.
-  void expect(FlagsView present, FlagsView branch_open);
+  const Solution& solve_again(const Problem& problem, FlagsView changed, Want want = Want::everything);
 
   // E[error_a · conj(error_b)]: a look-up for nodes that share a used row or a covariance group.
   // Unobservable buses have finite entries, which cancel wherever only used rows are combined.

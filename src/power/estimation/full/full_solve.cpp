@@ -64,31 +64,13 @@ void FullSolve::solve_problem() {
   std::ranges::fill(changed_, 0);
 }
 
-// The rows that weigh() will keep.
-void FullSolve::expect(const Selection& selection) {
-  selection.mark_in_use(expected_rows_);
-  expected_open_ = selection.words().open;
-  selection.for_each_switched(
-      [&](BranchIndex branch) { expected_open_[branch] = selection.closed(branch) ? 0 : 1; });
-  const auto is_open = [&](const grid::BranchEnd& end) { return expected_open_[end.branch] != 0; };
-  solver::for_each_flag(expected_open_, 1, [&](BranchIndex branch) {
-    for (const ChannelIndex current : layout_.currents_on[branch]) expected_rows_[current] = 0;
-    for (const BusIndex bus : {layout_.branches[branch].from, layout_.branches[branch].to}) {
-      const RowIndex row = layout_.rows->zero_injection_row(bus);
-      if (row >= 0 && std::ranges::all_of(layout_.topology.ends_at(bus), is_open)) expected_rows_[row] = 0;
-    }
-  });
-  solver_.expect(expected_rows_, expected_open_);
-}
-
 void FullSolve::solve(std::span<const Complex> values_pu, const Selection& selection) {
   weigh(values_pu, selection);
   solve_problem();
 }
 
 void FullSolve::solve_again(std::span<const Complex> values_pu, const Selection& selection) {
-  team_.run(team_.threads() > 1 ? 2 : 1,
-            [&](int task) { task == 0 ? reweigh(values_pu, selection) : expect(selection); });
+  reweigh(values_pu, selection);
   solve_problem();
 }
 
@@ -432,7 +414,7 @@ void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quaran
   changes_when_weighed_ = selection.changes();
   // Where the tests took nothing out last time, the solve needn't wait to hear that they don't this time.
   const bool beside = nothing_taken_out_ && team_.threads() > 1;
-  team_.run(beside ? 2 : 1, [&](int task) { task == 0 ? weigh(values_pu, selection) : expect(selection); });
+  weigh(values_pu, selection);
   team_.run(beside ? 2 : 1, [&](int task) {
     if (task == 0 && beside) {
       solve_problem();

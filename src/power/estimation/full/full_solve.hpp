@@ -53,7 +53,6 @@ class FullSolve {
   void weigh(std::span<const Complex> values_pu, const Selection& selection);
   void reweigh(std::span<const Complex> values_pu, const Selection& selection);
   void solve_problem();
-  void expect(const Selection& selection);
   void find_suspects(int round);
   void blame_in_rounds(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
   bool blame_odd_currents(const ResidualTest::Suspect& suspect, Selection& selection) const;
@@ -83,7 +82,6 @@ class FullSolve {
   solver::Problem problem_;
   Flags changed_;           // By row: since the last solve.
   bool is_solved_ = false;  // The solver last saw problem_, but for those.
-  Flags expected_rows_, expected_open_;
   solver::Solver solver_;
   const solver::Solution* solution_ = nullptr;
   NeighbourTest neighbour_test_;
