@@ -7,6 +7,15 @@
 
 namespace meridian::estimation {
 
+// Runs these on the team's threads. They start in this order, so the longest should come first.
+template <class... Tasks>
+void side_by_side(Team& team, const Tasks&... tasks) {
+  team.run(sizeof...(tasks), [&](int number) {
+    int next = 0;
+    ((next++ == number ? void(tasks()) : void()), ...);
+  });
+}
+
 // Calls examine(index, list) for each index below `size`, on the team's threads. `found` gets what they add
 // to their lists, in the order of the indices.
 template <class Item, class Examine>

@@ -471,7 +471,8 @@ void FullSolve::finish(std::span<const Complex> values_pu, SignedSolve& anchor, 
   if (taps_are_held_) solve_again(values_pu, selection);
 }
 
-void FullSolve::flag_fringes(const UsualSteps& usual, const SignedState& signed_state, Selection& selection) {
+std::vector<ChannelIndex> FullSolve::find_fringes(const UsualSteps& usual, const SignedState& signed_state,
+                                                  const Selection& selection) {
   std::vector<BusIndex> plotted;
   selection.for_each_demoted([&](RowIndex row) {
     if (selection.standing(row) != Standing::excluded || !layout_.is_channel(row) ||
@@ -481,6 +482,7 @@ void FullSolve::flag_fringes(const UsualSteps& usual, const SignedState& signed_
     if (neighbour_test_.is_near_plot(bus) || selection.reason(row) == Reason::impossible_injection)
       plotted.push_back(bus);
   });
+  std::vector<ChannelIndex> suspects;
   for (const auto& [bus, lines_away, is_ringed, value, expected] :
        fringe_.find(plotted, 2, {*solution_, signed_state, usual, selection})) {
     // The log of the odds of a lie. They are even at the plot, and fall by e with each line. A ring of liars
@@ -488,10 +490,10 @@ void FullSolve::flag_fringes(const UsualSteps& usual, const SignedState& signed_
     const auto odds = static_cast<float>(is_ringed ? 2 : -lines_away);
     if (disturbed()[bus] != 0 || (expected.exists() ? fit_between(value, expected) : 0) >= odds) continue;
     for (const ChannelIndex channel : layout_.channels_touching[bus]) {
-      if (!layout_.meters[channel].is_signed && solution_->used[channel] != 0)
-        selection.demote(channel, Standing::flagged, Reason::contradicts_neighbours);
+      if (!layout_.meters[channel].is_signed && solution_->used[channel] != 0) suspects.push_back(channel);
     }
   }
+  return suspects;
 }
 
 void FullSolve::blame_in_rounds(std::span<const Complex> values_pu, SignedSolve& anchor,

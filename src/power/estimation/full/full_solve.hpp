@@ -21,8 +21,9 @@ class FullSolve {
   // Blames and solves again until every test passes. If the rounds run out first, what still fails is flagged
   // as unfinished.
   void finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
-  // Once nothing more will be taken out. It changes no solve.
-  void flag_fringes(const UsualSteps& usual, const SignedState& signed_state, Selection& selection);
+  // Once nothing more will be taken out. The unsigned channels beside a plot that are to be flagged.
+  std::vector<ChannelIndex> find_fringes(const UsualSteps& usual, const SignedState& signed_state,
+                                         const Selection& selection);
   // Both without tests. The second is for the values of the last solve.
   void solve(std::span<const Complex> values_pu, const Selection& selection);
   void solve_again(std::span<const Complex> values_pu, const Selection& selection);

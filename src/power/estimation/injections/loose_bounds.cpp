@@ -6,7 +6,6 @@ namespace meridian::estimation {
 
 LooseBounds::LooseBounds(const Analysis& analysis, Team& team)
     : analysis_(analysis),
-      team_(team),
       as_signed_(analysis.base().layout, analysis.base().injections, team),
       as_estimated_(analysis.layout, analysis.injections, team) {
   std::vector<BusIndex> centres;
@@ -40,20 +39,13 @@ void LooseBounds::enclose_as_estimated(const SignedSolve& signed_solve, const Po
     as_estimated_.enclose(signed_solve.state(), branch_open, as_signed_.branch_open(), rearranged_);
 }
 
-void LooseBounds::fill(std::span<BusState> states) const {
+double LooseBounds::of(BusIndex bus, Complex value_pu) const {
   const BusIndex first_section = analysis_.base().layout.bus_count;
-  team_.run_ranges(analysis_.layout.bus_count, 2048, [&](BusIndex begin, BusIndex end) {
-    for (BusIndex bus = begin; bus < end; ++bus) {
-      BusState& state = states[bus];
-      if (state.status == BusStatus::unobservable || !std::isnan(state.bound_pu)) continue;
-      const BusIndex unsplit =
-          bus < first_section ? bus : analysis_.structure.sections[bus - first_section].bus;
-      state.loose_bound_pu = as_signed_.distance_max_pu(unsplit, state.voltage_pu);
-      if (branches_differ_ && as_estimated_.has_enclosed(bus))
-        state.loose_bound_pu =
-            std::max(state.loose_bound_pu, as_estimated_.distance_max_pu(bus, state.voltage_pu));
-    }
-  });
+  const BusIndex unsplit = bus < first_section ? bus : analysis_.structure.sections[bus - first_section].bus;
+  const double bound_pu = as_signed_.distance_max_pu(unsplit, value_pu);
+  return branches_differ_ && as_estimated_.has_enclosed(bus)
+             ? std::max(bound_pu, as_estimated_.distance_max_pu(bus, value_pu))
+             : bound_pu;
 }
 
 }  // namespace meridian::estimation

@@ -17,13 +17,12 @@ class LooseBounds {
   void enclose_as_signed(const SignedSolve& signed_solve, const Positions& positions);
   // After that. `branch_open` is the full solve's. It does nothing if that is as last time.
   void enclose_as_estimated(const SignedSolve& signed_solve, const Positions& positions, Flags branch_open);
-  // After both: for every bus that has a value and no bound.
-  void fill(std::span<BusState> states) const;
+  // After both: for a bus that has this value and no bound.
+  [[nodiscard]] double of(BusIndex bus, Complex value_pu) const;
 
  private:
   const Analysis& analysis_;
   std::vector<BusIndex> rearranged_;  // The buses that have split or joined, and their neighbours.
-  Team& team_;
   Enclosure as_signed_, as_estimated_;
   bool branches_differ_ = false;
   bool is_estimated_stale_ = true;

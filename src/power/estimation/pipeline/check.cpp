@@ -1,5 +1,6 @@
 #include "estimation/pipeline/check.hpp"
 
+#include "estimation/gather.hpp"
 #include "estimation/screening/mute_stations.hpp"
 #include "estimation/screening/polarity.hpp"
 #include "estimation/state_estimator.hpp"
@@ -36,12 +37,16 @@ Check::Check(const Analysis& analysis, double model_error, Team& team)
       loose_bounds_(analysis, team),
       open_disputes_(layout_, model_error, team),
       ties_(layout_),
-      bus_states_(analysis, ties_, model_error),
+      reliance_(analysis),
+      quarrels_(layout_, analysis.injections, injections_, ties_, model_error),
+      crowds_(layout_, model_error > 0),
+      bus_states_(analysis, {ties_, reliance_, quarrels_, crowds_, loose_bounds_}, model_error),
       hidden_splits_(layout_, model_error),
       recent_moves_(layout_, ties_, model_error > 0),
       untouched_(layout_),
       delivered_(layout_),
       tested_(layout_),
+      surveyed_(layout_),
       selection_(layout_) {}
 
 void Check::take_positions(PositionsPtr positions) {
@@ -154,13 +159,8 @@ void Check::test() {
     decide_branches();
     is_stale = selection_.changes() != changes;
   }
-  const Solved solved = last_solve();
-  flag_harmful_reversals(layout_, find_unchecked_reversals(layout_, solved.problem, solved.solution, team_),
-                         solved.problem, solved.solution, signed_solve_.state(), selection_);
-  full_solve_.flag_fringes(usual_steps_, signed_solve_.state(), selection_);
   accept_reports(*positions_, overruled(), selection_);
   centre_taps();
-  tested_ = selection_;
   was_solved_again_ = false;
 }
 
@@ -174,25 +174,79 @@ void Check::enclose_as_estimated() {
   loose_bounds_.enclose_as_estimated(signed_solve_, *positions_, full_solve_.problem().branch_open);
 }
 
+void Check::flag_oddities() {
+  const Solved solved = last_solve();
+  std::vector<ChannelIndex> fringe, reversed;
+  side_by_side(
+      team_, [&] { fringe = full_solve_.find_fringes(usual_steps_, signed_solve_.state(), selection_); },
+      [&] { reversed = find_unchecked_reversals(layout_, solved.problem, solved.solution, team_); });
+  flag_harmful_reversals(layout_, reversed, solved.problem, solved.solution, signed_solve_.state(),
+                         selection_);
+  for (const ChannelIndex channel : fringe)
+    selection_.demote(channel, Standing::flagged, Reason::contradicts_neighbours);
+}
+
+void Check::flag_doubts() {
+  flag_unread_last_words(layout_, remembered_.unread, full_solve_.solution(), signed_solve_.state(),
+                         selection_);
+  open_disputes_.flag(remembered_, full_solve_.problem(), full_solve_.solution(), selection_);
+  flag_lone_suspects(layout_, intake_.values_pu(), full_solve_.solution(), selection_);
+}
+
+// These go by which rows and branches are in the solve, and by no flag.
+void Check::survey_solve(const Selection& selection) {
+  const Solved solved = last_solve();
+  const auto find_quarrels = [&] {
+    side_by_side(
+        team_, [&] { ties_.update(selection, intake_.values_pu(), intake_.small_currents()); },
+        [&] { injections_.update(solved.solution, selection); });
+    quarrels_.find(solved, selection, intake_.values_pu(), team_);
+  };
+  side_by_side(team_, find_quarrels, [&] { reliance_.follow_solve(solved.problem, solved.solution); });
+}
+
+void Check::survey() {
+  const StageTimes::Timer timer(times_, Stage::survey);
+  surveyed_ = selection_;  // It stands still while the flags are set.
+  const auto flag = [&] {
+    flag_oddities();
+    tested_ = selection_;
+    flag_doubts();
+  };
+  const auto survey_unflagged = [&] {
+    const Team::Urgency can_wait(false);
+    survey_solve(surveyed_);
+    if (history_.is_new(time_))
+      trips_.follow(past_trips_, time_, full_solve_.solution(), injections_, surveyed_, team_);
+  };
+  side_by_side(team_, flag, survey_unflagged);
+  surveyed_ = selection_;
+}
+
+BusStates::Solves Check::solves() const {
+  return {full_solve_.problem(), full_solve_.solution(), signed_solve_.state(), intake_.sole_paths(),
+          intake_.values_pu()};
+}
+
 // Nothing here changes the selection.
-BusStates::Evidence Check::examine_buses() {
-  const SignedState* undisputed = nullptr;
-  team_.run(positions_->yards ? 4 : 3, [&](int task) {
-    if (task == 0) undisputed = &signed_solve_.undisputed(selection_);
-    if (task == 1) ties_.update(selection_, intake_.values_pu(), intake_.small_currents());
-    if (task == 2) injections_.update(full_solve_.solution(), selection_);
-    if (task == 3)
-      hidden_splits_.find(*positions_->yards, selection_, intake_.values_pu(), full_solve_.solution());
-  });
-  const BusStates::Evidence evidence{
-      full_solve_.problem(), full_solve_.solution(), signed_solve_.state(),  *undisputed,
-      intake_.sole_paths(),  intake_.values_pu(),    injection_test_.named()};
-  team_.run(model_error_ > 0 ? 2 : 1, [&](int task) {
-    if (task == 0) return bus_states_.examine(evidence, selection_, team_);
-    quarrels_ = find_quarrels(layout_, analysis_.injections, last_solve(), injections_, ties_, selection_,
-                              intake_.values_pu(), model_error_, team_);
-  });
-  return evidence;
+void Check::examine_buses() {
+  const Selection& selection = selection_;
+  const auto find_crowds = [&] {
+    crowds_.find(
+        {full_solve_.solution(), signed_solve_.state(), injection_test_.named()},
+        [&]() -> const SignedState& { return *(undisputed_ = &signed_solve_.undisputed(selection)); },
+        selection, team_);
+  };
+  const auto find_the_rest = [&] {
+    if (positions_->yards)
+      hidden_splits_.find(*positions_->yards, selection, intake_.values_pu(), full_solve_.solution());
+    bus_states_.mark_dead(solves(), selection);
+    recent_moves_.find_leaders(selection, full_solve_.solution());
+    state_.buses.resize(layout_.bus_count);
+  };
+  side_by_side(
+      team_, find_crowds, [&] { bus_states_.hear_witnesses(solves(), selection, team_); },
+      [&] { reliance_.follow_flags(full_solve_.problem(), selection, team_); }, find_the_rest);
 }
 
 void Check::list_findings() {
@@ -207,48 +261,42 @@ void Check::list_findings() {
 }
 
 void Check::grade_selection() {
-  flag_unread_last_words(layout_, remembered_.unread, full_solve_.solution(), signed_solve_.state(),
-                         selection_);
-  open_disputes_.flag(remembered_, full_solve_.problem(), full_solve_.solution(), selection_);
-  flag_lone_suspects(layout_, intake_.values_pu(), full_solve_.solution(), selection_);
-  const BusStates::Evidence evidence = examine_buses();
-  bus_states_.flag_contradicted(evidence, selection_, team_);
-  team_.run(was_solved_again_ ? 2 : 3, [&](int task) {
-    if (task == 0) state_.buses = bus_states_.assess(evidence, selection_, team_);
-    if (task == 1) list_findings();
-    if (task == 2) trips_ = past_trips_;
-    if (task == 2 && history_.is_new(time_))
-      trips_.follow(time_, full_solve_.solution(), injections_, selection_, team_);
-  });
+  examine_buses();
+  // This is rare. What went by the flags is then done again.
+  if (!bus_states_.witnesses().flag_contradicted(selection_)) return;
+  side_by_side(
+      team_, [&] { reliance_.follow_flags(full_solve_.problem(), selection_, team_); },
+      [&] { crowds_.mark_adrift(full_solve_.solution(), selection_); });
 }
 
 void Check::grade() {
   const StageTimes::Timer timer(times_, Stage::grade);
-  selection_ = tested_;
+  selection_ = surveyed_;
   grade_selection();
 }
 
-void Check::complete(State& state) {
-  loose_bounds_.fill(state.buses);
-  widen_beside(quarrels_, state.buses);
+// Statuses and bounds. Returns the buses that have the signed solve's value.
+std::vector<BusIndex> Check::assess() {
+  std::vector<BusIndex> signed_valued =
+      bus_states_.assess({solves(), *undisputed_}, selection_, state_.buses, team_);
+  widen_bounds_on_frozen(layout_, selection_, state_.buses);
+  hidden_splits_.claim_less(state_.buses);
+  return signed_valued;
+}
 
-  bus_states_.widen_untied(full_solve_.problem(), full_solve_.solution(), selection_, state.buses, team_);
-
-  widen_bounds_on_frozen(layout_, selection_, state.buses);
-  hidden_splits_.claim_less(state.buses);
-  bus_states_.widen_doubtful_sigmas(selection_, intake_.values_pu(), state.buses);
-  // These go by the final sigmas.
-  Flags blameless = widened_without_blame(quarrels_, state.buses);
-  bus_states_.crowds().for_each_least_sigma([&](BusIndex bus, double) { blameless[bus] = 0; });
-  state.inner_voltages_pu =
-      inner_voltages_of(layout_, last_solve(), analysis_.taps, selection_, state.buses, blameless, team_);
+// A flow goes by its ends' sigmas as these leave them, before any recent move.
+void Check::widen_sigmas() {
+  bus_states_.widen_doubtful_sigmas(selection_, intake_.values_pu(), state_.buses, team_);
+  state_.inner_voltages_pu =
+      inner_voltages_of(layout_, last_solve(), bus_states_, selection_, state_.buses, team_);
 }
 
 // This changes no branch in the solve.
 void Check::name_suspect_branches() {
   std::set<BranchIndex> suspects =
       unmetered_suspects(layout_, selection_, full_solve_.solution().voltages_pu);
-  for (const BranchIndex branch : trips_.suspects_at(time_)) suspects.insert(branch);
+  for (const BranchIndex branch : (history_.is_new(time_) ? trips_ : past_trips_).suspects_at(time_))
+    suspects.insert(branch);
   suspects.insert(lost_flows_.idle_today().begin(), lost_flows_.idle_today().end());
   std::erase_if(suspects, [&](BranchIndex branch) { return !selection_.closed(branch); });
   for (const BranchIndex branch : overruled()) suspects.insert(branch);
@@ -256,30 +304,38 @@ void Check::name_suspect_branches() {
     state_.findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::model_mismatch});
 }
 
-void Check::name_stray_flows() {
+void Check::name_stray_flows(std::span<const BusIndex> signed_valued) {
   for (const BranchIndex branch :
-       stray_flows(layout_, selection_, intake_.values_pu(), full_solve_.solution(), state_)) {
+       stray_flows(layout_, selection_, intake_.values_pu(), signed_valued, state_)) {
     const Finding finding{Subject::branch, branch, Verdict::flagged, Reason::model_mismatch};
     if (std::ranges::count(state_.findings, finding) == 0) state_.findings.push_back(finding);
   }
 }
 
 State Check::conclude() {
-  const StageTimes::Timer timer(times_, Stage::grade);
+  const StageTimes::Timer timer(times_, Stage::publish);
   // The witnesses may have flagged a switched branch's only meter.
   while (decide_branches()) {
     was_solved_again_ = true;
     solve_again();
     centre_taps();
+    flag_doubts();
+    survey_solve(selection_);
     grade_selection();
   }
   loose_bounds_.enclose_as_estimated(signed_solve_, *positions_, full_solve_.problem().branch_open);
-  team_.run(2, [&](int task) {
-    if (task == 1) return name_suspect_branches();
-    complete(state_);
-    recent_moves_.widen(time_, selection_, full_solve_.solution(), state_.buses);
+  std::vector<BusIndex> signed_valued;
+  const auto make_buses = [&] {
+    signed_valued = assess();
+    side_by_side(
+        team_, [&] { recent_moves_.find_frames(selection_, state_.buses); }, [&] { widen_sigmas(); });
+    recent_moves_.widen(time_, state_.buses, team_);
+  };
+  side_by_side(team_, make_buses, [&] {
+    list_findings();
+    name_suspect_branches();
   });
-  name_stray_flows();
+  name_stray_flows(signed_valued);
   return std::move(state_);
 }
 
@@ -371,11 +427,15 @@ State Check::recompute(const Readings& readings, PositionsPtr positions, const s
   injections_.forget();
   accept_reports(*positions_, overruled(), selection_);
   centre_taps();
-  State state{.buses = bus_states_.assess(examine_buses(), selection_, team_), .findings = findings};
+  survey_solve(selection_);
+  examine_buses();
   enclose_as_signed();
   enclose_as_estimated();
-  complete(state);
-  return state;
+  assess();
+  widen_sigmas();
+  return {.buses = std::move(state_.buses),
+          .findings = findings,
+          .inner_voltages_pu = std::move(state_.inner_voltages_pu)};
 }
 
 }  // namespace meridian::estimation

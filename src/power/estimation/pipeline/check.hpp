@@ -1,6 +1,7 @@
 #pragma once
 
 #include "estimation/analysis.hpp"
+#include "estimation/full/full_solve.hpp"
 #include "estimation/injections/injection_test.hpp"
 #include "estimation/injections/loose_bounds.hpp"
 #include "estimation/memory/frozen_readings.hpp"
@@ -41,12 +42,15 @@ class Check {
   void test();
 
   // Enclose: the circles for the loose bounds. The first half needs only `anchor`, and may run beside `solve`
-  // and `test`. The second may run beside `grade`, or be left to `conclude`.
+  // and `test`. The second may run beside `survey` and `grade`, or be left to `conclude`.
   void enclose_as_signed();
   void enclose_as_estimated();
 
-  // Grade: witnesses, statuses and findings, and then whatever widens a sigma or bound. Both may be called
-  // again after intake()'s paths have changed, unless was_solved_again().
+  // Survey: the flags that change no solve, and beside them all that can be said of the solve without those.
+  void survey();
+
+  // Grade: what the flags and the witnesses mean for the buses. Then `conclude` makes the state. Both may be
+  // called again after intake()'s paths have changed, unless was_solved_again().
   void grade();
   State conclude();
   [[nodiscard]] bool was_solved_again() const { return was_solved_again_; }
@@ -81,12 +85,17 @@ class Check {
   [[nodiscard]] std::vector<BranchIndex> overruled() const;
   bool doubt_branches();
   bool decide_branches();
+  void flag_oddities();
+  void flag_doubts();
+  void survey_solve(const Selection& selection);
+  [[nodiscard]] BusStates::Solves solves() const;
+  void examine_buses();
   void grade_selection();
-  BusStates::Evidence examine_buses();
-  void complete(State& state);
+  std::vector<BusIndex> assess();
+  void widen_sigmas();
   void list_findings();
   void name_suspect_branches();
-  void name_stray_flows();
+  void name_stray_flows(std::span<const BusIndex> signed_valued);
 
   const Analysis& analysis_;
   const Layout& layout_;
@@ -111,6 +120,9 @@ class Check {
   LooseBounds loose_bounds_;
   OpenDisputes open_disputes_;
   ShownTies ties_;
+  Reliance reliance_;
+  Quarrels quarrels_;
+  Crowds crowds_;
   BusStates bus_states_;
   HiddenSplits hidden_splits_;
   RecentMoves recent_moves_;
@@ -123,10 +135,11 @@ class Check {
   PositionsPtr positions_;
   Selection untouched_;
   Selection delivered_;  // After `read_channels`.
-  Selection tested_;     // After `test`.
+  Selection tested_;     // After the tests, and the flags that go by this timestamp alone.
+  Selection surveyed_;   // After `survey`.
   Selection selection_;
   bool was_solved_again_ = false;  // Since `test`.
-  std::vector<Quarrel> quarrels_;
+  const SignedState* undisputed_ = nullptr;
   State state_;
 };
 

@@ -82,6 +82,7 @@ bool Scheduler::test_and_grade(bool is_solved, const std::stop_token& stop) {
   check_.test();
   if (stop.stop_requested()) return false;
   team_.run(2, [&](int task) {
+    if (task == 0) check_.survey();
     if (task == 0) check_.grade();
     if (task == 1 && is_enclosed_) check_.enclose_as_estimated();
   });

@@ -8,10 +8,10 @@
 namespace meridian::estimation {
 
 // The stages of a check, in their order.
-enum class Stage : std::uint8_t { channels, anchor, solve, test, enclose, grade, remember };
+enum class Stage : std::uint8_t { channels, anchor, solve, test, enclose, survey, grade, publish, remember };
 
-constexpr std::array<std::string_view, 7> stage_names{"channels", "anchor", "solve",   "test",
-                                                      "enclose",  "grade",  "remember"};
+constexpr std::array<std::string_view, 9> stage_names{"channels", "anchor", "solve",   "test",    "enclose",
+                                                      "survey",   "grade",  "publish", "remember"};
 
 // The time that each stage has taken so far. No result depends on it. On several threads stages overlap.
 class StageTimes {

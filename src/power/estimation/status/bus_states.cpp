@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/screening/polarity.hpp"
 #include "estimation/status/connections.hpp"
@@ -17,7 +18,6 @@
 namespace meridian::estimation {
 namespace {
 
-constexpr int withheld_hops = 3;
 constexpr double branch_gain_max = 1.2;
 constexpr double dead_voltage_max_pu = 0.01;
 
@@ -69,21 +69,21 @@ bool is_disputed_from_afar(const Layout& layout, const Selection& selection, Bus
 
 }  // namespace
 
-BusStates::BusStates(const Analysis& analysis, const ShownTies& ties, double model_error)
+BusStates::BusStates(const Analysis& analysis, const Facts& facts, double model_error)
     : layout_(analysis.layout),
-      ties_(ties),
+      ties_(facts.ties),
+      reliance_(facts.reliance),
+      quarrels_(facts.quarrels),
+      crowds_(facts.crowds),
+      loose_bounds_(facts.loose_bounds),
       spurs_(analysis.spurs),
-      witnesses_(layout_, analysis.witnesses, ties, spurs_),
+      witnesses_(layout_, analysis.witnesses, ties_, spurs_),
       taps_(analysis.taps),
-      observability_(analysis.series_rows),
-      sharp_(analysis.series_rows, {}, solver::Observability::WeakRows::left_out),
-      sharp_unflagged_(analysis.series_rows, {}, solver::Observability::WeakRows::left_out),
       stray_max_pu_(model_error > 0 ? anchored_sigma_max_pu / 2 : solver::absent),
       contests_untied_(model_error > 0),
-      crowds_(layout_, contests_untied_),
-      tap_floors_(layout_),
       empty_stubs_(empty_stubs(layout_)),
-      wanted_(layout_.bus_count) {
+      wanted_(layout_.bus_count),
+      solved_sigmas_pu_(layout_.bus_count) {
   const Layout& layout = layout_;
   Flags sourced(layout.bus_count);
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) sourced[layout.island[bus]] |= layout.has_source[bus];
@@ -91,62 +91,9 @@ BusStates::BusStates(const Analysis& analysis, const ShownTies& ties, double mod
       std::ranges::any_of(layout.island, [&](std::int32_t i) { return sourced[i] == 0; });
 }
 
-void BusStates::mark_flagged(const Evidence& evidence, const Selection& selection, Team& team) {
-  keeps_signed_value_.assign(layout_.bus_count, 0);
-  std::vector<BusIndex> unfinished;
-  bool any_flagged = false;
-  selection.for_each_demoted([&](RowIndex row) {
-    const Standing standing = selection.standing(row);
-    if (standing != Standing::flagged && standing != Standing::disputed) return;
-    any_flagged = any_flagged || standing == Standing::flagged;
-    if (standing == Standing::flagged && selection.reason(row) != Reason::checks_unfinished) return;
-    for (const solver::Term& term : layout_.rows->terms(row)) {
-      if (selection.reason(row) == Reason::checks_unfinished) unfinished.push_back(term.bus);
-      if (standing == Standing::disputed) keeps_signed_value_[term.bus] = 1;
-    }
-  });
-  mark_around(layout_, unfinished, withheld_hops, withheld_);
-
-  rests_on_flagged_.assign(layout_.bus_count, 0);
-  const bool has_taps = !layout_.rows->inner_nodes().empty();
-  if (!any_flagged && !has_taps) return;
-  Flags present(layout_.rows->size());
-  std::ranges::transform(std::span(evidence.problem.variances).first(present.size()), present.begin(),
-                         [](double variance) { return variance != solver::absent; });
-  const Flags& open = evidence.problem.branch_open;
-  const auto find_sharp = [&] {
-    const solver::FlagsView is_sharp = sharp_.analyse(present, open);
-    if (has_taps) tap_floors_.find(evidence.problem, evidence.full, is_sharp);
-    return is_sharp;
-  };
-  if (!any_flagged) {
-    find_sharp();
-    return;
-  }
-  Flags unflagged = present;
-  selection.for_each_demoted([&](RowIndex row) { unflagged[row] = 0; });
-  // So does a bus of which, without them, only a tap changer's range would be known.
-  std::array<solver::FlagsView, 3> known;
-  team.run(has_taps ? 3 : 1, [&](int task) {
-    known.at(task) = task == 0   ? observability_.analyse(unflagged, open)
-                     : task == 1 ? sharp_unflagged_.analyse(unflagged, open)
-                                 : find_sharp();
-  });
-  const auto [observable, sharp_unflagged, sharp] = known;
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
-    rests_on_flagged_[bus] = observable[bus] == 0 || (has_taps && sharp[bus] > sharp_unflagged[bus]) ? 1 : 0;
-}
-
-void BusStates::mark_unsteady(const Evidence& evidence) {
-  unsteady_.assign(layout_.bus_count, 0);
-  for (BusIndex bus = 0; bus < std::ssize(evidence.signed_only.circles); ++bus) {
-    if (!evidence.signed_only.circles[bus].is_steady && !ties_.is_read(bus)) unsteady_[bus] = 1;
-  }
-}
-
 // Dead is cut off from every generator, with no sign of life. A branch in doubt may still feed it, and so
 // may one that only SCADA has open.
-void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) {
+void BusStates::mark_dead(const Solves& evidence, const Selection& selection) {
   dead_.assign(layout_.bus_count, 0);
   bool switched = has_dead_buses_as_modelled_ || selection.words().open != layout_.words.open;
   selection.for_each_switched(
@@ -180,17 +127,14 @@ void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) 
 // A contested bus has its bound from the very rows that are in dispute. So that it holds if the other side
 // is right, each patch of such buses gets the widest quarrel in it on top.
 void BusStates::widen_contested(const Evidence& evidence, const Selection& selection,
-                                std::vector<BusState>& states) const {
-  const auto in_dispute = [&](BusIndex bus) {
-    return states[bus].status == BusStatus::contested && states[bus].bound_pu > 0;
-  };
+                                std::span<const BusIndex> buses, std::span<BusState> states) const {
+  if (buses.empty()) return;
+  Flags in_dispute(layout_.bus_count);
+  for (const BusIndex bus : buses) in_dispute[bus] = 1;
   grid::DisjointSets patches(layout_.bus_count);
-  std::vector<BusIndex> buses;
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    if (!in_dispute(bus)) continue;
-    buses.push_back(bus);
+  for (const BusIndex bus : buses) {
     for (const BusIndex neighbour : layout_.neighbours_of[bus]) {
-      if (in_dispute(neighbour)) patches.join(bus, neighbour);
+      if (in_dispute[neighbour] != 0) patches.join(bus, neighbour);
     }
     // A wrong clock turns all that its station sees.
     for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
@@ -202,7 +146,7 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
   std::set<BusIndex> contradicted, gauged;  // Patches.
   for (const BusIndex bus : buses) {
     double& quarrel = quarrels_pu[patches.find(bus)];
-    if (determines(evidence.full, bus) && rests_on_flagged_[bus] == 0) gauged.insert(patches.find(bus));
+    if (determines(evidence.full, bus) && !reliance_.rests_on_flagged(bus)) gauged.insert(patches.find(bus));
     if (determines(evidence.full, bus))
       quarrel =
           std::max(quarrel, std::abs(evidence.full.voltages_pu[bus] - evidence.signed_only.voltages_pu[bus]));
@@ -248,8 +192,8 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
 // For a bus that the signed solve anchors, or determines only with the help of something disputed.
 BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const {
   const bool anchored = anchors(evidence.undisputed, bus) && is_proven(evidence.signed_only, bus);
-  const bool use_signed =
-      !determines(evidence.full, bus) || withheld_[bus] != 0 || (!anchored && keeps_signed_value_[bus] != 0);
+  const bool use_signed = !determines(evidence.full, bus) || reliance_.is_withheld(bus) ||
+                          (!anchored && reliance_.keeps_signed_value(bus));
   BusState state{
       .status = anchored ? BusStatus::anchored : BusStatus::contested,
       .voltage_pu = (use_signed ? evidence.signed_only.voltages_pu : evidence.full.voltages_pu)[bus],
@@ -284,50 +228,58 @@ BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const 
   return state;
 }
 
-void BusStates::examine(const Evidence& evidence, const Selection& selection, Team& team) {
-  team.run(4, [&](int task) {
-    if (task == 0) crowds_.find(evidence.for_crowds(), selection, team);
-    if (task == 1) mark_flagged(evidence, selection, team);
-    if (task == 2) {
-      witnesses_.summon(evidence.problem, selection, evidence.sole_paths, team);
-      for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-        const bool is_anchored = anchors(evidence.signed_only, bus) && is_proven(evidence.signed_only, bus);
-        wanted_[bus] = !is_anchored && determines(evidence.full, bus) ? 1 : 0;
-      }
-      mark_unsteady(evidence);
-      witnesses_.examine(evidence.problem, evidence.full, selection, wanted_, team);
+void BusStates::hear_witnesses(const Solves& evidence, const Selection& selection, Team& team) {
+  const auto list_due = [&] {
+    for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+      const bool is_anchored = anchors(evidence.signed_only, bus) && is_proven(evidence.signed_only, bus);
+      wanted_[bus] = !is_anchored && determines(evidence.full, bus) ? 1 : 0;
     }
-    if (task == 3) mark_dead(evidence, selection);
-  });
+    witnesses_.list_due(wanted_);
+  };
+  side_by_side(
+      team, [&] { witnesses_.summon(evidence.problem, selection, evidence.sole_paths, team); }, list_due,
+      [&] { witnesses_.grade_fleet(evidence.problem, evidence.full); });
+  witnesses_.examine(evidence.problem, evidence.full, selection, team);
 }
 
-void BusStates::flag_contradicted(const Evidence& evidence, Selection& selection, Team& team) {
-  if (!witnesses_.flag_contradicted(selection)) return;
-  team.run(2, [&](int task) {
-    if (task == 0) return mark_flagged(evidence, selection, team);
-    crowds_.mark_adrift(evidence.for_crowds(), selection);
-  });
+bool BusStates::is_unsteady(const SignedState& signed_only, BusIndex bus) const {
+  return !signed_only.circles.empty() && !ties_.is_read(bus) && !signed_only.circles[bus].is_steady;
 }
 
-std::vector<BusState> BusStates::assess(const Evidence& evidence, const Selection& selection,
-                                        Team& team) const {
-  std::vector<BusState> states(layout_.bus_count);
-  team.run_ranges(layout_.bus_count, 1024, [&](BusIndex begin, BusIndex end) {
-    for (BusIndex bus = begin; bus < end; ++bus) states[bus] = state_of(evidence, bus);
+std::vector<BusIndex> BusStates::assess(const Evidence& evidence, const Selection& selection,
+                                        std::span<BusState> states, Team& team) {
+  std::vector<BusIndex> signed_valued;
+  gather(team, layout_.bus_count, 512, signed_valued, [&](BusIndex bus, std::vector<BusIndex>& found) {
+    BusState state = state_of(evidence, bus);
+    if (!std::isnan(state.bound_pu)) {
+      if (state.status == BusStatus::contested || state.voltage_pu != evidence.full.voltages_pu[bus])
+        found.push_back(bus);
+    } else if (state.status != BusStatus::unobservable) {
+      state.loose_bound_pu = loose_bounds_.of(bus, state.voltage_pu);
+      quarrels_.widen(bus, state);
+      widen_if_untied(evidence, selection, bus, state);
+    }
+    states[bus] = state;
   });
-  if (&evidence.undisputed != &evidence.signed_only) widen_contested(evidence, selection, states);
-  return states;
+  std::vector<BusIndex> in_dispute;
+  std::ranges::copy_if(signed_valued, std::back_inserter(in_dispute), [&](BusIndex bus) {
+    return states[bus].status == BusStatus::contested && states[bus].bound_pu > 0;
+  });
+  if (&evidence.undisputed != &evidence.signed_only) widen_contested(evidence, selection, in_dispute, states);
+  std::erase_if(signed_valued,
+                [&](BusIndex bus) { return states[bus].voltage_pu == evidence.full.voltages_pu[bus]; });
+  return signed_valued;
 }
 
-BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
-  const bool has_value = determines(evidence.full, bus) && withheld_[bus] == 0;
+BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) {
+  const bool has_value = determines(evidence.full, bus) && !reliance_.is_withheld(bus);
   const bool has_signed_value = determines(evidence.signed_only, bus);
   if (dead_[bus] != 0) return {.dead = true};
   if (evidence.full.observable[bus] == 0 && !evidence.undisputed.lapsed.empty() &&
       evidence.undisputed.lapsed[bus] != 0)
     return {};
   const bool is_bounded = anchors(evidence.signed_only, bus) &&
-                          (is_proven(evidence.signed_only, bus) || keeps_signed_value_[bus] != 0);
+                          (is_proven(evidence.signed_only, bus) || reliance_.keeps_signed_value(bus));
   if (is_bounded || (has_signed_value && !has_value)) return bounded_state(evidence, bus);
   if (!has_value) return {};
   // A voltage that no grid could have comes from a wrong reading or a wrong model, unless a sensor sees it.
@@ -338,40 +290,39 @@ BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
   if (is_absurd && std::ranges::none_of(layout_.viewers_of[bus], measures_it)) return {};
 
   const bool checked = witnesses_.checked(bus) && !crowds_.is_adrift(bus) && !crowds_.is_beside_liars(bus) &&
-                       empty_stubs_[bus] == 0 && unsteady_[bus] == 0 &&
-                       tap_floors_.sigma_pu(bus) <= checked_shift_max_pu / alarm_sigmas;
+                       empty_stubs_[bus] == 0 && !is_unsteady(evidence.signed_only, bus) &&
+                       reliance_.tap_floor_pu(bus) <= checked_shift_max_pu / alarm_sigmas;
+  solved_sigmas_pu_[bus] = taps_.sigma_with_taps(bus, evidence.full);
   BusState state{.status = checked ? BusStatus::checked : BusStatus::unchecked,
                  .voltage_pu = evidence.full.voltages_pu[bus],
-                 .sigma_pu = std::max(taps_.sigma_with_taps(bus, evidence.full), tap_floors_.sigma_pu(bus))};
+                 .sigma_pu = std::max(solved_sigmas_pu_[bus], reliance_.tap_floor_pu(bus))};
   if (state.sigma_pu > observable_sigma_max_pu) return {};
   // Signed readings that show the same bear that sensor out, as in an island that has lost its load.
   const bool is_signed_alike = anchors(evidence.undisputed, bus) &&
                                std::norm(state.voltage_pu - evidence.undisputed.voltages_pu[bus]) <=
                                    alarm_score * evidence.undisputed.variances[bus];
-  if ((is_absurd && !is_signed_alike) || rests_on_flagged_[bus] != 0) {
+  if ((is_absurd && !is_signed_alike) || reliance_.rests_on_flagged(bus)) {
     state.status = BusStatus::contested;
     if (has_signed_value) state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   }
   return state;
 }
 
-void BusStates::widen_untied(const solver::Problem& problem, const solver::Solution& full,
-                             const Selection& selection, std::span<BusState> states, Team& team) const {
-  team.run_ranges(layout_.bus_count, 1024, [&](BusIndex begin, BusIndex end) {
-    for (BusIndex bus = begin; bus < end; ++bus) {
-      BusState& state = states[bus];
-      if (std::isnan(state.loose_bound_pu)) continue;
-      const bool is_untied =
-          contests_untied_ ? !ties_.is_connected(bus) && !is_fed_by_balances(layout_, problem, full, bus)
-                           : state.status != BusStatus::checked &&
-                                 tie_of(layout_, spurs_, selection, problem, full, bus) == Tie::none;
-      if (!is_untied && unsteady_[bus] == 0) continue;
-      if (is_untied && contests_untied_) state.status = BusStatus::contested;
-      const double furthest_pu = size_of(state.voltage_pu) +
-                                 (layout_.may_have_source[bus] != 0 ? voltage_max_pu : dead_voltage_max_pu);
-      state.loose_bound_pu = std::max(state.loose_bound_pu, furthest_pu);
-    }
-  });
+// A bus that no reading ties to the grid may have been cut off unseen. So it is contested, and its loose
+// bound reaches to nothing or, if it may have a generator, to any voltage.
+void BusStates::widen_if_untied(const Solves& evidence, const Selection& selection, BusIndex bus,
+                                BusState& state) const {
+  if (std::isnan(state.loose_bound_pu)) return;
+  const bool is_untied =
+      contests_untied_
+          ? !ties_.is_connected(bus) && !is_fed_by_balances(layout_, evidence.problem, evidence.full, bus)
+          : state.status != BusStatus::checked &&
+                tie_of(layout_, spurs_, selection, evidence.problem, evidence.full, bus) == Tie::none;
+  if (!is_untied && !is_unsteady(evidence.signed_only, bus)) return;
+  if (is_untied && contests_untied_) state.status = BusStatus::contested;
+  const double furthest_pu =
+      size_of(state.voltage_pu) + (layout_.may_have_source[bus] != 0 ? voltage_max_pu : dead_voltage_max_pu);
+  state.loose_bound_pu = std::max(state.loose_bound_pu, furthest_pu);
 }
 
 // Bounds take no voltage to be over voltage_max_pu. If the bus's own sensor says otherwise, it may be right.
@@ -392,25 +343,32 @@ double BusStates::overvoltage_miss_pu(BusIndex bus, Complex value_pu, const Sele
 }
 
 void BusStates::widen_doubtful_sigmas(const Selection& selection, std::span<const Complex> delivered_pu,
-                                      std::span<BusState> states) const {
+                                      std::span<BusState> states, Team& team) const {
   const auto widen = [](BusState& state, double most_pu) {
     // One of the bounds is NaN, or both.
     const double error_pu =
         std::fmin(std::fmin(state.bound_pu, state.loose_bound_pu), furthest_from(state.voltage_pu));
     state.sigma_pu = std::max(state.sigma_pu, std::min(error_pu / alarm_sigmas, most_pu));
   };
-  crowds_.for_each_least_sigma([&](BusIndex bus, double sigma_pu) {
-    if (states[bus].status == BusStatus::unchecked) widen(states[bus], sigma_pu);
+  team.run_ranges(layout_.bus_count, 2048, [&](BusIndex begin, BusIndex end) {
+    for (BusIndex bus = begin; bus < end; ++bus) {
+      BusState& state = states[bus];
+      if (crowds_.least_sigma_pu(bus) > 0 && state.status == BusStatus::unchecked)
+        widen(state, crowds_.least_sigma_pu(bus));
+      if (state.status != BusStatus::contested) continue;
+      widen(state, solver::absent);
+      const double miss_pu = overvoltage_miss_pu(bus, state.voltage_pu, selection, delivered_pu);
+      state.sigma_pu = std::max(state.sigma_pu, miss_pu / alarm_sigmas);
+      double& bound_pu = std::isnan(state.bound_pu) ? state.loose_bound_pu : state.bound_pu;
+      bound_pu = std::max(bound_pu, miss_pu);
+    }
   });
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    BusState& state = states[bus];
-    if (state.status != BusStatus::contested) continue;
-    widen(state, solver::absent);
-    const double miss_pu = overvoltage_miss_pu(bus, state.voltage_pu, selection, delivered_pu);
-    state.sigma_pu = std::max(state.sigma_pu, miss_pu / alarm_sigmas);
-    double& bound_pu = std::isnan(state.bound_pu) ? state.loose_bound_pu : state.bound_pu;
-    bound_pu = std::max(bound_pu, miss_pu);
-  }
+}
+
+bool BusStates::is_widened_for_liars(BusIndex bus, const BusState& state) const {
+  constexpr double widened_ratio = 1.5;
+  return state.status == BusStatus::unchecked && state.sigma_pu > widened_ratio * solved_sigmas_pu_[bus] &&
+         (crowds_.least_sigma_pu(bus) > 0 || !quarrels_.explains_without_blame(bus, state.sigma_pu));
 }
 
 }  // namespace meridian::estimation

@@ -1,82 +1,84 @@
 #pragma once
 
 #include "estimation/analysis.hpp"
-#include "estimation/full/full_solve.hpp"
+#include "estimation/injections/loose_bounds.hpp"
 #include "estimation/signed/signed_state.hpp"
 #include "estimation/status/crowds.hpp"
-#include "estimation/status/tap_floors.hpp"
+#include "estimation/status/quarrels.hpp"
+#include "estimation/status/reliance.hpp"
 #include "estimation/status/witnesses.hpp"
-#include "solver/observability.hpp"
 
 namespace meridian::estimation {
 
 // Turns the solves into what is published of each bus: its status, value, sigma and bound.
 class BusStates {
  public:
-  struct Evidence {
+  // The caller keeps these up to date.
+  struct Facts {
+    const ShownTies& ties;
+    const Reliance& reliance;
+    const Quarrels& quarrels;
+    const Crowds& crowds;
+    const LooseBounds& loose_bounds;
+  };
+  struct Solves {
     const solver::Problem& problem;  // The full solve's.
     const solver::Solution& full;
     const SignedState& signed_only;
-    const SignedState& undisputed;
     const std::vector<NodeId>& sole_paths;
     std::span<const Complex> delivered_pu;  // By channel, whether used or not.
-    std::span<const BusIndex> absurd;       // Named for their injections.
-
-    [[nodiscard]] Crowds::Evidence for_crowds() const { return {full, signed_only, undisputed, absurd}; }
+  };
+  struct Evidence : Solves {
+    const SignedState& undisputed;
   };
 
-  // The caller keeps `ties` up to date.
-  BusStates(const Analysis& analysis, const ShownTies& ties, double model_error);
+  BusStates(const Analysis& analysis, const Facts& facts, double model_error);
 
-  void examine(const Evidence& evidence, const Selection& selection, Team& team);
-  // Flags the stations whose buses contradict their witnesses. That is rare, and what went by the flags is
-  // then done again.
-  void flag_contradicted(const Evidence& evidence, Selection& selection, Team& team);
-  [[nodiscard]] std::vector<BusState> assess(const Evidence& evidence, const Selection& selection,
-                                             Team& team) const;
-  // After that, once the states have their loose bounds. A bus that no reading ties to the grid may have
-  // been cut off unseen. So it is contested, and its loose bound reaches to nothing or, if it may have a
-  // generator, to any voltage.
-  void widen_untied(const solver::Problem& problem, const solver::Solution& full, const Selection& selection,
-                    std::span<BusState> states, Team& team) const;
-  // Then this. A bus that is contested, or that only accused
-  // stations see, may rest on false readings, so its sigma comes from its bound.
+  // These two come first, and may run side by side.
+  void hear_witnesses(const Solves& evidence, const Selection& selection, Team& team);
+  void mark_dead(const Solves& evidence, const Selection& selection);
+  [[nodiscard]] const Witnesses& witnesses() const { return witnesses_; }
+
+  // Fills `states`. Returns the buses that have the signed solve's value in place of the full one's.
+  std::vector<BusIndex> assess(const Evidence& evidence, const Selection& selection,
+                               std::span<BusState> states, Team& team);
+  // Once the bounds are final. A bus that is contested, or that only accused stations see, may rest on false
+  // readings, so its sigma comes from its bound. This writes to no bus that is anchored or checked.
   void widen_doubtful_sigmas(const Selection& selection, std::span<const Complex> delivered_pu,
-                             std::span<BusState> states) const;
-  [[nodiscard]] const Crowds& crowds() const { return crowds_; }
+                             std::span<BusState> states, Team& team) const;
+  // After that: its sigma is well above the solve's, and a false reading may be the cause.
+  [[nodiscard]] bool is_widened_for_liars(BusIndex bus, const BusState& state) const;
 
  private:
-  void mark_flagged(const Evidence& evidence, const Selection& selection, Team& team);
-  void mark_unsteady(const Evidence& evidence);
-  void mark_dead(const Evidence& evidence, const Selection& selection);
-  void widen_contested(const Evidence& evidence, const Selection& selection,
-                       std::vector<BusState>& states) const;
+  // Nobody reads it, and the current that shows it may be in the middle of a step.
+  [[nodiscard]] bool is_unsteady(const SignedState& signed_only, BusIndex bus) const;
+  void widen_if_untied(const Solves& evidence, const Selection& selection, BusIndex bus,
+                       BusState& state) const;
+  void widen_contested(const Evidence& evidence, const Selection& selection, std::span<const BusIndex> buses,
+                       std::span<BusState> states) const;
   [[nodiscard]] double overvoltage_miss_pu(BusIndex bus, Complex value_pu, const Selection& selection,
                                            std::span<const Complex> delivered_pu) const;
-  [[nodiscard]] BusState state_of(const Evidence& evidence, BusIndex bus) const;
+  [[nodiscard]] BusState state_of(const Evidence& evidence, BusIndex bus);
   [[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
 
   const Layout& layout_;
   const ShownTies& ties_;
+  const Reliance& reliance_;
+  const Quarrels& quarrels_;
+  const Crowds& crowds_;
+  const LooseBounds& loose_bounds_;
   std::span<const std::int32_t> spurs_;
   Witnesses witnesses_;
   const Taps& taps_;
-  solver::Observability observability_;
-  solver::Observability sharp_, sharp_unflagged_;  // Without the weak rows.
   double stray_max_pu_;
   bool contests_untied_;  // Not in a network that is declared exact.
-  Crowds crowds_;
-  TapFloors tap_floors_;
   bool has_dead_buses_as_modelled_ = true;
 
   // By bus.
   Flags empty_stubs_;
   Flags wanted_;
-  Flags withheld_;
-  Flags keeps_signed_value_;
-  Flags unsteady_;  // Nobody reads it, and the current that shows it may be in the middle of a step.
   Flags dead_;
-  Flags rests_on_flagged_;
+  Stream<double> solved_sigmas_pu_;  // With taps. Only where the status is checked or unchecked.
 };
 
 }  // namespace meridian::estimation

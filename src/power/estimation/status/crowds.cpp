@@ -5,7 +5,6 @@
 #include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/screening/side_verdicts.hpp"
-#include "grid/disjoint_sets.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -14,27 +13,6 @@ constexpr int beside_liars_hops = 3;
 constexpr int near_crowd_hops = 6;
 constexpr int crowd_fringe_lines = 3;  // See journal/fringes.md.
 constexpr double tying_redundancy_min = 0.01;
-
-// The ends of each closed branch that is in a row which has passed a test.
-void list_tested_branches(const Layout& layout, const solver::Solution& full, const Selection& selection,
-                          Sieve<grid::DisjointSets::Pair>& ends) {
-  Flags passed(layout.rows->size());
-  std::ranges::transform(std::span(full.redundancies).first(passed.size()), passed.begin(),
-                         [](double redundancy) { return redundancy >= tying_redundancy_min; });
-  selection.for_each_demoted([&](RowIndex row) { passed[row] = 0; });
-  Flags metered;
-  mark_places(layout, passed, metered);
-  Flags balanced(layout.bus_count);
-  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
-    const RowIndex row = layout.rows->zero_injection_row(bus);
-    balanced[bus] = row >= 0 ? passed[row] : 0;
-  }
-  for (BranchIndex branch = 0; branch < layout.rows->branch_count(); ++branch) {
-    const auto [from, to] = layout.rows->ends_of(branch);
-    ends.offer({from, to},
-               selection.closed(branch) && (metered[branch] | balanced[from] | balanced[to]) != 0);
-  }
-}
 
 // Whatever is missing, left out or in doubt may be just what would have given liars away.
 bool has_set_aside(const Selection& selection) {
@@ -50,11 +28,15 @@ Crowds::Crowds(const Layout& layout, bool widens_sigmas)
     : layout_(layout),
       widens_sigmas_(widens_sigmas),
       case_steps_(layout),
-      signed_islands_(layout.bus_count),
+      in_signed_island_(layout.bus_count),
       signed_channels_(layout.channel_count),
-      fringe_(layout, Fringe::Spurs::included) {
+      fringe_(layout, Fringe::Spurs::included),
+      least_sigmas_pu_(layout.bus_count) {
+  Flags signed_islands(layout.bus_count);
   for (const ChannelIndex channel : layout.signed_channels)
-    signed_channels_[channel] = signed_islands_[layout.island[layout.meters[channel].bus]] = 1;
+    signed_channels_[channel] = signed_islands[layout.island[layout.meters[channel].bus]] = 1;
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus)
+    in_signed_island_[bus] = signed_islands[layout.island[bus]];
 }
 
 // A forgery by several stations has no sharp edge, and the stations next to it may be in it too. The same
@@ -93,57 +75,59 @@ void Crowds::mark_beside_liars(const Evidence& evidence, const Selection& select
 // The solve's sigma takes every station in use to be honest, which beside a plot is a poor bet. There it must
 // also cover whatever bend the nearest signed values and the case's flows leave room for. This goes by no
 // history, so a solver that has just started claims no more than it knows.
-void Crowds::allow_for_bends(std::span<const BusIndex> plotted, std::span<const BusIndex> unsettled,
-                             const Evidence& evidence, const Selection& selection) {
+void Crowds::allow_for_bends(const Evidence& evidence, const Selection& selection) {
+  if (!widens_sigmas_) return;
   // A plot that has a quarter of the channels may have any other.
   constexpr int everywhere_lines = 30;
   const int lines = 4 * std::ssize(accused_) > layout_.channel_count ? everywhere_lines : crowd_fringe_lines;
   // Liars survive the tests just where the expectation errs their way, so its error there is larger than
   // usual.
   constexpr double expectation_sigmas = 2;
-  for (const auto& [bus, lines_away, is_ringed, value, expected] : fringe_.find(
-           plotted, lines, {evidence.full, evidence.undisputed, case_steps_, selection}, unsettled)) {
+  for (const auto& [bus, lines_away, is_ringed, value, expected] :
+       fringe_.find(plotted_, lines, {evidence.full, *undisputed_, case_steps_, selection}, unsettled_)) {
     const View miss = expected.exists() ? miss_without_taps(value, expected) : View{{}, lie_variance};
     const double room_pu =
         size_of(miss.voltage_pu) + expectation_sigmas * std::sqrt(std::min(miss.variance, 4 * lie_variance));
-    least_sigmas_pu_.emplace_back(bus, room_pu / alarm_sigmas);
+    has_room_[bus] = 1;
+    least_sigmas_pu_[bus] = room_pu / alarm_sigmas;
   }
 }
 
 // Neighbours that lie together reach further than the tests can follow: at their rim they tell the truth of
-// their own buses, and only small lies of the next. Three accused stations in a row give them away. So may an
-// impossible injection, or a signed station that all its neighbours contradict.
-void Crowds::mark_near_crowds(const Evidence& evidence, const Selection& selection, Team& team) {
+// their own buses, and only small lies of the next. Three accused stations in a row give them away.
+void Crowds::find_plots(const Selection& selection) {
   layout_.viewers_of.fetch();
   solver::fetch_whole(layout_.owners);
-  std::vector<BusIndex> plotted, unsettled;
-  std::vector<BusIndex> crowded(evidence.absurd.begin(), evidence.absurd.end());
+  plotted_.clear();
+  unsettled_.clear();
   StationIndex station = -1;
   Stations partners;
-  for (const ChannelIndex channel : layout_.signed_channels) {
-    if (selection.standing(channel) == Standing::disputed) crowded.push_back(layout_.meters[channel].bus);
-  }
   for (const ChannelIndex channel : accused_) {
     const Meter& meter = layout_.meters[channel];
-    if (selection.in_use(channel)) unsettled.push_back(meter.seen_bus);
+    if (selection.in_use(channel)) unsettled_.push_back(meter.seen_bus);
     if (std::exchange(station, meter.station) != meter.station) partners = {};
     if (partners.several) continue;
     for (const ChannelIndex viewer : layout_.viewers_of[meter.seen_bus]) {
       if (is_accused_[viewer] != 0 && layout_.owners[viewer] != station) partners.add(layout_.owners[viewer]);
     }
-    if (partners.any()) unsettled.push_back(meter.bus);
-    if (partners.several) plotted.push_back(meter.bus);
+    if (partners.any()) unsettled_.push_back(meter.bus);
+    if (partners.several) plotted_.push_back(meter.bus);
   }
   // A branch that is not as modelled gives the same readings as a liar at one of its ends.
   selection.for_each_switched([&](BranchIndex branch) {
     if (selection.branch(branch) == BranchState::in_doubt)
-      unsettled.insert(unsettled.end(), {layout_.branches[branch].from, layout_.branches[branch].to});
+      unsettled_.insert(unsettled_.end(), {layout_.branches[branch].from, layout_.branches[branch].to});
   });
-  crowded.insert(crowded.end(), plotted.begin(), plotted.end());
-  team.run(2, [&](int task) {
-    if (task == 1) return mark_around(layout_, crowded, near_crowd_hops, near_crowds_);
-    if (widens_sigmas_) allow_for_bends(plotted, unsettled, evidence, selection);
-  });
+}
+
+// So may an impossible injection, or a signed station that all its neighbours contradict.
+void Crowds::mark_near_crowds(const Evidence& evidence, const Selection& selection) {
+  std::vector<BusIndex> crowded = plotted_;
+  crowded.insert(crowded.end(), evidence.absurd.begin(), evidence.absurd.end());
+  for (const ChannelIndex channel : layout_.signed_channels) {
+    if (selection.standing(channel) == Standing::disputed) crowded.push_back(layout_.meters[channel].bus);
+  }
+  mark_around(layout_, crowded, near_crowd_hops, near_crowds_);
 }
 
 // What is left of such a bus's value is a liar's other readings, or zero injections that magnify any lie
@@ -168,22 +152,12 @@ void Crowds::find_seen_only_by_liars(const Selection& selection) {
     const auto [first, last] = layout_.channels_of(station);
     for (ChannelIndex channel = first; channel < last; ++channel) {
       const BusIndex bus = layout_.meters[channel].seen_bus;
-      if (std::ranges::none_of(layout_.viewers_of[bus], is_sound)) seen_only_by_liars_.push_back(bus);
+      if (std::ranges::none_of(layout_.viewers_of[bus], is_sound)) seen_only_by_liars_[bus] = 1;
     }
   }
 }
 
-void Crowds::find(const Evidence& evidence, const Selection& selection, Team& team) {
-  adrift_.assign(layout_.bus_count, 0);
-  beside_liars_.assign(layout_.bus_count, 0);
-  seen_only_by_liars_.clear();
-  least_sigmas_pu_.clear();
-  near_crowds_.assign(layout_.bus_count, 0);
-  has_pockets_ = false;
-  if (selection.accused_stations(2) < 2) {
-    has_pockets_ = !evidence.absurd.empty() || has_set_aside(selection);
-    return mark_adrift(evidence, selection);
-  }
+void Crowds::list_accused(const Selection& selection) {
   accused_.clear();
   is_accused_.assign(layout_.channel_count, 0);
   selection.for_each_demoted([&](RowIndex row) {
@@ -192,47 +166,82 @@ void Crowds::find(const Evidence& evidence, const Selection& selection, Team& te
     accused_.push_back(row);
     is_accused_[row] = 1;
   });
+}
+
+void Crowds::find(const Evidence& evidence, const std::function<const SignedState&()>& solve_undisputed,
+                  const Selection& selection, Team& team) {
+  for (Flags* marks : {&adrift_, &beside_liars_, &near_crowds_, &seen_only_by_liars_, &has_room_})
+    marks->assign(layout_.bus_count, 0);
+  const auto take_undisputed = [&] { undisputed_ = &solve_undisputed(); };
+  if (selection.accused_stations(2) < 2) {
+    has_pockets_ = !evidence.absurd.empty() || has_set_aside(selection);
+    side_by_side(team, take_undisputed, [&] { find_pockets(evidence.full, selection); });
+    return tie_pockets();
+  }
   // With so many gaps, a bend can agree with its rim and meet no signed station that would object.
   const auto absent = [&](ChannelIndex channel) { return !selection.was_delivered(channel); };
-  if (3 * std::ranges::count_if(layout_.signed_channels, absent) > std::ssize(layout_.signed_channels)) {
-    std::ranges::fill(adrift_, 1);
-    find_seen_only_by_liars(selection);
-    mark_near_crowds(evidence, selection, team);
-    return mark_beside_liars(evidence, selection);
-  }
+  has_pockets_ =
+      3 * std::ranges::count_if(layout_.signed_channels, absent) <= std::ssize(layout_.signed_channels);
+  if (!has_pockets_) std::ranges::fill(adrift_, 1);
+  list_accused(selection);
+  const auto find_room = [&] {
+    side_by_side(team, take_undisputed, [&] { find_plots(selection); });
+    side_by_side(
+        team, [&] { allow_for_bends(evidence, selection); }, [&] { mark_near_crowds(evidence, selection); });
+  };
+  const auto find_untied = [&] {
+    mark_beside_liars(evidence, selection);
+    find_pockets(evidence.full, selection);
+  };
+  side_by_side(team, find_room, find_untied, [&] { find_seen_only_by_liars(selection); });
+  tie_pockets();
+}
 
-  has_pockets_ = true;
-  team.run(3, [&](int task) {
-    if (task == 0) mark_near_crowds(evidence, selection, team);
-    if (task == 1) {
-      mark_beside_liars(evidence, selection);
-      mark_adrift(evidence, selection);
-    }
-    if (task == 2) find_seen_only_by_liars(selection);
-  });
+// A pocket is joined by closed branches that are in rows which have passed a test, away from the liars.
+void Crowds::find_pockets(const solver::Solution& full, const Selection& selection) {
+  if (!has_pockets_) return;
+  Flags passed(layout_.rows->size());
+  std::ranges::transform(std::span(full.redundancies).first(passed.size()), passed.begin(),
+                         [](double redundancy) { return redundancy >= tying_redundancy_min; });
+  selection.for_each_demoted([&](RowIndex row) { passed[row] = 0; });
+  Flags metered;
+  mark_places(layout_, passed, metered);
+  constexpr std::uint8_t balanced = 1;
+  constexpr std::uint8_t beside_liars = 2;
+  Flags marks(layout_.bus_count);
+  std::ranges::transform(beside_liars_, marks.begin(),
+                         [](int is_beside) { return beside_liars * is_beside; });
+  for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row)
+    marks[layout_.rows->bus_of(row)] |= passed[row];
+  const BranchIndex branches = layout_.rows->branch_count();
+  links_.resize(branches);
+  std::size_t count = 0;
+  for (BranchIndex branch = 0; branch < branches; ++branch) {
+    const auto [from, to] = layout_.rows->ends_of(branch);
+    links_[count] = {from, to};
+    count += static_cast<int>((metered[branch] | marks[from] | marks[to]) == balanced) &
+             static_cast<int>(selection.closed(branch));
+  }
+  pockets_ = grid::DisjointSets(layout_.bus_count, std::span(links_).first(count));
 }
 
 // While several stations may lie, a pocket that no test ties to a signed station may be all liars: gaps, or
 // the exclusions themselves, have left nobody to contradict them. Its stations then vouch only for each
 // other.
-void Crowds::mark_adrift(const Evidence& evidence, const Selection& selection) {
+void Crowds::tie_pockets() {
   if (!has_pockets_) return;
-  Sieve<grid::DisjointSets::Pair> tested;
-  list_tested_branches(layout_, evidence.full, selection, tested);
-  const auto links = tested.kept();
-  for (auto& [from, to] : links) to = (beside_liars_[from] | beside_liars_[to]) == 0 ? to : from;
-  grid::DisjointSets pockets(layout_.bus_count, links);
-  Flags tied(layout_.bus_count);
+  Flags anchored(layout_.bus_count), tied(layout_.bus_count);
+  std::ranges::transform(std::span(undisputed_->variances).first(anchored.size()), anchored.begin(),
+                         [](double variance) { return variance <= square(anchored_sigma_max_pu); });
+  solver::for_each_set(std::as_bytes(std::span(anchored)),
+                       [&](BusIndex bus) { tied[pockets_.known_set_of(bus)] = 1; });
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
-    tied[pockets.known_set_of(bus)] |=
-        evidence.undisputed.variances[bus] <= square(anchored_sigma_max_pu) ? 1 : 0;
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
-    adrift_[bus] = signed_islands_[layout_.island[bus]] > tied[pockets.known_set_of(bus)] ? 1 : 0;
+    adrift_[bus] = in_signed_island_[bus] > tied[pockets_.known_set_of(bus)] ? 1 : 0;
 }
 
-void Crowds::for_each_least_sigma(const std::function<void(BusIndex, double)>& visit) const {
-  for (const auto& [bus, sigma_pu] : least_sigmas_pu_) visit(bus, sigma_pu);
-  for (const BusIndex bus : seen_only_by_liars_) visit(bus, solver::absent);
+void Crowds::mark_adrift(const solver::Solution& full, const Selection& selection) {
+  find_pockets(full, selection);
+  tie_pockets();
 }
 
 }  // namespace meridian::estimation

@@ -64,13 +64,9 @@ std::optional<Complex> inferred_inner_current(const Layout& layout, const Solved
 }
 
 // A flow is published with no sigma, and takes its status from its ends. A false current hardly moves those.
-bool may_be_forged(const Layout& layout, const Solved& solved, const Taps& taps, const Selection& selection,
-                   std::span<const BusState> buses, const Flags& blameless, BranchIndex branch) {
-  constexpr double widened_ratio = 1.5;
-  const auto is_widened = [&](BusIndex bus) {
-    return buses[bus].status == BusStatus::unchecked && blameless[bus] == 0 &&
-           buses[bus].sigma_pu > widened_ratio * taps.sigma_with_taps(bus, solved.solution);
-  };
+bool may_be_forged(const Layout& layout, const Solved& solved, const BusStates& grades,
+                   const Selection& selection, std::span<const BusState> buses, BranchIndex branch) {
+  const auto is_widened = [&](BusIndex bus) { return grades.is_widened_for_liars(bus, buses[bus]); };
   const auto is_a_suspects = [&](ChannelIndex meter) {
     if (solved.solution.used[meter] == 0 || layout.meters[meter].is_signed) return false;
     const auto [first, last] = layout.channels_of(layout.meters[meter].station);
@@ -89,9 +85,8 @@ bool may_be_forged(const Layout& layout, const Solved& solved, const Taps& taps,
          std::ranges::any_of(layout.channels_touching[to], is_a_suspects);
 }
 
-Complex inner_voltage_of(const Layout& layout, const Solved& solved, const Taps& taps,
-                         const Selection& selection, std::span<const BusState> buses, const Flags& blameless,
-                         BranchIndex branch) {
+Complex inner_voltage_of(const Layout& layout, const Solved& solved, const BusStates& grades,
+                         const Selection& selection, std::span<const BusState> buses, BranchIndex branch) {
   constexpr Complex unknown{no_value, no_value};
   const std::span<const Complex> voltages_pu = solved.solution.voltages_pu;
   const auto [from_bus, to_bus] = layout.rows->ends_of(branch);
@@ -99,7 +94,7 @@ Complex inner_voltage_of(const Layout& layout, const Solved& solved, const Taps&
   if (solved.problem.branch_open[branch] != 0 || buses[from_bus].voltage_pu != voltages_pu[from_bus] ||
       buses[to_bus].voltage_pu != voltages_pu[to_bus] ||
       std::norm(voltages_pu[from_bus]) < square(live_voltage_min_pu) ||
-      may_be_forged(layout, solved, taps, selection, buses, blameless, branch))
+      may_be_forged(layout, solved, grades, selection, buses, branch))
     return unknown;
   const EndModel& from = layout.end_model(branch, grid::End::from);
   const Complex gain =
@@ -112,9 +107,9 @@ Complex inner_voltage_of(const Layout& layout, const Solved& solved, const Taps&
 
 }  // namespace
 
-std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solved, const Taps& taps,
+std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solved, const BusStates& grades,
                                        const Selection& selection, std::span<const BusState> buses,
-                                       const Flags& blameless, Team& team) {
+                                       Team& team) {
   const auto inners = std::span(layout.rows->inner_nodes());
   std::vector<Complex> voltages_pu(inners.size());
   team.run_ranges(static_cast<int>(inners.size()), 128, [&](int begin, int end) {
@@ -126,8 +121,7 @@ std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solve
       solver::prefetch(&layout.end_model(inner.branch, grid::End::from), 0, 2);
     }
     for (int at = begin; at < end; ++at)
-      voltages_pu[at] =
-          inner_voltage_of(layout, solved, taps, selection, buses, blameless, inners[at].branch);
+      voltages_pu[at] = inner_voltage_of(layout, solved, grades, selection, buses, inners[at].branch);
   });
   return voltages_pu;
 }

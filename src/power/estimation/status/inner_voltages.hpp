@@ -1,7 +1,7 @@
 #pragma once
 
 #include "estimation/injections/balance.hpp"
-#include "estimation/topology/taps.hpp"
+#include "estimation/status/bus_states.hpp"
 
 namespace meridian::estimation {
 
@@ -10,9 +10,9 @@ namespace meridian::estimation {
 // The rows are linear because they leave out that a tap scales the current at its own end too. So the solve's
 // flow can be off by as large a share as the tap has moved. This puts that right, now that the move is known.
 //
-// A widened sigma at an end withholds the flow, unless `blameless` says that no liar is its cause.
-std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solved, const Taps& taps,
+// An end whose sigma is widened for liars withholds the flow.
+std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solved, const BusStates& grades,
                                        const Selection& selection, std::span<const BusState> buses,
-                                       const Flags& blameless, Team& team);
+                                       Team& team);
 
 }  // namespace meridian::estimation

@@ -4,9 +4,9 @@
 #include <ranges>
 
 #include "estimation/full/error_sizes.hpp"
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/signed/signed_state.hpp"
-#include "estimation/status/unseen_trips.hpp"
 #include "estimation/topology/branch_states.hpp"
 
 namespace meridian::estimation {
@@ -17,15 +17,15 @@ constexpr double quarrel_excess_min_pu = 0.5 * fault_current_min_pu;
 constexpr double grave_shift_pu = alarm_sigmas * observable_sigma_max_pu;
 
 // Each with a voltage of its own, so that its word doesn't hang on the estimate.
-bool is_seen_by_two_stations(const Layout& layout, const Selection& selection,
-                             std::span<const BranchIndex> idle, BusIndex bus) {
+bool is_seen_by_two_stations(const Layout& layout, const Selection& selection, const ShownTies& ties,
+                             BusIndex bus) {
   StationIndex first = -1;
   return std::ranges::any_of(layout.viewers_of[bus], [&](ChannelIndex viewer) {
     if (!selection.in_use(viewer) || layout.owners[viewer] == first) return false;
     const Meter& meter = layout.meters[viewer];
     if (meter.voltage < 0 || !selection.in_use(meter.voltage) ||
-        (meter.is_current() && (!selection.closed(meter.branch) || layout.rows->weak_row(meter.branch) >= 0 ||
-                                std::ranges::binary_search(idle, meter.branch))))
+        (meter.is_current() &&
+         (!ties.carries_flow(meter.branch) || layout.rows->weak_row(meter.branch) >= 0)))
       return false;
     if (first < 0) first = meter.station;
     return meter.station != first;
@@ -124,95 +124,95 @@ void find_gaps_across(const Layout& layout, const Solved& solved, const ShownTie
 
 }  // namespace
 
-std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& injections,
-                                   const Solved& solved, const BusInjections& solved_injections,
-                                   const ShownTies& ties, const Selection& selection,
-                                   std::span<const Complex> delivered_pu, double model_error, Team& team) {
-  const auto idle = ties.idle_branches();
-  constexpr double well_seen = solver::absent;  // In place of a shift, so that none is greater.
-  std::vector<double> shifts_pu(layout.bus_count);
-  std::vector<Quarrel> ring;
-  Flags over_a_reading(layout.bus_count), grave(layout.bus_count);
-  const auto reach = [&](const Quarrel& quarrel) {
-    const BusIndex bus = quarrel.bus;
-    if (quarrel.is_over_a_reading) over_a_reading[bus] = 1;
-    const bool is_news = quarrel.shift_pu > shifts_pu[bus] || (quarrel.is_grave && grave[bus] == 0);
-    if (!is_news || shifts_pu[bus] == well_seen || solved.solution.variances[bus] == solver::absent) return;
-    if (shifts_pu[bus] == 0 && is_seen_by_two_stations(layout, selection, idle, bus)) {
-      shifts_pu[bus] = well_seen;
-      return;
-    }
-    shifts_pu[bus] = std::max(shifts_pu[bus], quarrel.shift_pu);
-    if (quarrel.is_grave) grave[bus] = 1;
-    ring.push_back(quarrel);
-  };
+Quarrels::Quarrels(const Layout& layout, const InjectionModel& injections,
+                   const BusInjections& solved_injections, const ShownTies& ties, double model_error)
+    : layout_(layout),
+      injections_(injections),
+      solved_injections_(solved_injections),
+      ties_(ties),
+      model_error_(model_error),
+      unseen_trips_(layout, ties),
+      shifts_pu_(layout.bus_count) {}
+
+std::vector<Quarrel> Quarrels::find_seeds(const Solved& solved, const Selection& selection,
+                                          std::span<const Complex> delivered_pu, Team& team) const {
   std::vector<ChannelIndex> rejected;
   selection.for_each_demoted([&](RowIndex row) {
-    if (layout.is_channel(row) && !selection.in_use(row) && selection.was_delivered(row))
+    if (layout_.is_channel(row) && !selection.in_use(row) && selection.was_delivered(row))
       rejected.push_back(row);
   });
   static_assert(BusInjections::listed_excess_pu < quarrel_excess_min_pu);
-  constexpr std::size_t pieces = 4;
-  std::array<std::vector<Quarrel>, pieces> seeds;
-  std::vector<Quarrel> unseen;
-  team.run(pieces + 1, [&](std::size_t piece) {
-    if (piece == pieces) {
-      unseen = shifts_by_unseen_trips(layout, solved, ties, selection);
-      return;
-    }
+  constexpr int pieces = 4;
+  std::vector<Quarrel> seeds;
+  gather(team, pieces, 1, seeds, [&](std::size_t piece, std::vector<Quarrel>& found) {
     const auto own = [&](std::span<const std::int32_t> all) {
       return all.first(all.size() * (piece + 1) / pieces).subspan(all.size() * piece / pieces);
     };
-    std::vector<Quarrel> found;
     const auto note = [&](BusIndex bus, double shift_pu) { found.push_back({bus, shift_pu}); };
-    find_misses(layout, solved, selection, delivered_pu, own(rejected), found);
-    for (const BusIndex bus : own(solved_injections.in_excess()))
-      note(bus, shift_by_excess(layout, injections, solved, selection, model_error, bus,
-                                solved_injections[bus].injection_pu));
-    find_gaps_across(layout, solved, ties, own(idle), note);
-    seeds.at(piece) = std::move(found);
+    find_misses(layout_, solved, selection, delivered_pu, own(rejected), found);
+    for (const BusIndex bus : own(solved_injections_.in_excess()))
+      note(bus, shift_by_excess(layout_, injections_, solved, selection, model_error_, bus,
+                                solved_injections_[bus].injection_pu));
+    find_gaps_across(layout_, solved, ties_, own(ties_.idle_branches()), note);
   });
-  for (const Quarrel& seed : std::views::join(seeds)) {
-    solver::prefetch(&solved.solution.variances[seed.bus]);
-    prefetch_entries(layout.viewers_of[seed.bus], layout.owners, layout.meters);
+  return seeds;
+}
+
+void Quarrels::spread(std::span<const Quarrel> seeds, const solver::Solution& solution,
+                      const Selection& selection) {
+  std::ranges::fill(shifts_pu_, 0);
+  over_a_reading_.assign(layout_.bus_count, 0);
+  grave_.assign(layout_.bus_count, 0);
+  std::vector<Quarrel> ring;
+  const auto reach = [&](const Quarrel& quarrel) {
+    const BusIndex bus = quarrel.bus;
+    over_a_reading_[bus] |= quarrel.is_over_a_reading ? 1 : 0;
+    const bool is_news = quarrel.shift_pu > shifts_pu_[bus] || (quarrel.is_grave && grave_[bus] == 0);
+    if (!is_news || shifts_pu_[bus] == well_seen || solution.variances[bus] == solver::absent) return;
+    if (shifts_pu_[bus] == 0 && is_seen_by_two_stations(layout_, selection, ties_, bus)) {
+      shifts_pu_[bus] = well_seen;
+      return;
+    }
+    shifts_pu_[bus] = std::max(shifts_pu_[bus], quarrel.shift_pu);
+    if (quarrel.is_grave) grave_[bus] = 1;
+    ring.push_back(quarrel);
+  };
+  for (const Quarrel& seed : seeds) {
+    solver::prefetch(&solution.variances[seed.bus]);
+    prefetch_entries(layout_.viewers_of[seed.bus], layout_.owners, layout_.meters);
   }
-  for (const Quarrel& seed : std::views::join(seeds)) reach(seed);
+  std::ranges::for_each(seeds, reach);
   for (int hop = 0; hop < reach_hops; ++hop) {
     for (const Quarrel& from : std::exchange(ring, {})) {
-      for (const BusIndex neighbour : layout.neighbours_of[from.bus])
-        reach({neighbour, from.shift_pu, over_a_reading[from.bus] != 0, from.is_grave});
+      for (const BusIndex neighbour : layout_.neighbours_of[from.bus])
+        reach({neighbour, from.shift_pu, over_a_reading_[from.bus] != 0, from.is_grave});
     }
-  }
-  for (const Quarrel& one : unseen) shifts_pu[one.bus] = std::max(shifts_pu[one.bus], one.shift_pu);
-
-  std::vector<Quarrel> quarrels;
-  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
-    if (shifts_pu[bus] > 0 && shifts_pu[bus] != well_seen)
-      quarrels.push_back({bus, shifts_pu[bus], over_a_reading[bus] != 0, grave[bus] != 0});
-  }
-  return quarrels;
-}
-
-void widen_beside(std::span<const Quarrel> quarrels, std::span<BusState> states) {
-  for (const Quarrel& quarrel : quarrels) {
-    BusState& state = states[quarrel.bus];
-    const double shift_pu = std::min(quarrel.shift_pu, furthest_from(state.voltage_pu));
-    const bool is_trusted = state.status == BusStatus::checked || state.status == BusStatus::unchecked;
-    if (is_trusted && shift_pu / alarm_sigmas > state.sigma_pu) {
-      state.status = quarrel.is_grave ? BusStatus::contested : BusStatus::unchecked;
-      state.sigma_pu = shift_pu / alarm_sigmas;
-    } else if (state.status != BusStatus::contested) {
-      continue;
-    }
-    state.loose_bound_pu += shift_pu;
   }
 }
 
-Flags widened_without_blame(std::span<const Quarrel> quarrels, std::span<const BusState> states) {
-  Flags widened(states.size());
-  for (const auto& [bus, shift_pu, is_over_a_reading, is_grave] : quarrels)
-    widened[bus] = !is_over_a_reading && states[bus].sigma_pu <= shift_pu / alarm_sigmas ? 1 : 0;
-  return widened;
+void Quarrels::find(const Solved& solved, const Selection& selection, std::span<const Complex> delivered_pu,
+                    Team& team) {
+  if (model_error_ == 0) return;
+  side_by_side(
+      team, [&] { spread(find_seeds(solved, selection, delivered_pu, team), solved.solution, selection); },
+      [&] { unseen_trips_.find(solved, selection, team); });
+  unseen_trips_.for_each_shift(
+      [&](BusIndex bus, double shift_pu) { shifts_pu_[bus] = std::max(shifts_pu_[bus], shift_pu); });
+}
+
+void Quarrels::widen(BusIndex bus, BusState& state) const {
+  if (!reaches(bus)) return;
+  const double shift_pu = std::min(shifts_pu_[bus], furthest_from(state.voltage_pu));
+  if (state.status != BusStatus::contested) {
+    if (!(shift_pu / alarm_sigmas > state.sigma_pu)) return;
+    state.status = grave_[bus] != 0 ? BusStatus::contested : BusStatus::unchecked;
+    state.sigma_pu = shift_pu / alarm_sigmas;
+  }
+  state.loose_bound_pu += shift_pu;
+}
+
+bool Quarrels::explains_without_blame(BusIndex bus, double sigma_pu) const {
+  return reaches(bus) && over_a_reading_[bus] == 0 && sigma_pu <= shifts_pu_[bus] / alarm_sigmas;
 }
 
 }  // namespace meridian::estimation

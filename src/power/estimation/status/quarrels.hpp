@@ -4,6 +4,7 @@
 #include "estimation/facts/shown_ties.hpp"
 #include "estimation/injections/balance.hpp"
 #include "estimation/injections/injection_model.hpp"
+#include "estimation/status/unseen_trips.hpp"
 
 namespace meridian::estimation {
 
@@ -21,13 +22,40 @@ struct Quarrel {
 // the quarrel. So where fewer than two stations see a bus, its sigma and loose bound cover the quarrels
 // beside it, and it isn't `checked`. This goes by the readings and the selection alone, so that it can be
 // replayed.
-std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& injections,
-                                   const Solved& solved, const BusInjections& solved_injections,
-                                   const ShownTies& ties, const Selection& selection,
-                                   std::span<const Complex> delivered_pu, double model_error, Team& team);
-// A reading that was left out may be all that shows a switching, which the loose bound doesn't allow for.
-void widen_beside(std::span<const Quarrel> quarrels, std::span<BusState> states);
-// By bus: whether a quarrel that accuses no meter accounts for its sigma.
-Flags widened_without_blame(std::span<const Quarrel> quarrels, std::span<const BusState> states);
+class Quarrels {
+ public:
+  // The caller keeps `solved_injections` and `ties` up to date.
+  Quarrels(const Layout& layout, const InjectionModel& injections, const BusInjections& solved_injections,
+           const ShownTies& ties, double model_error);
+
+  // No flag changes what this finds.
+  void find(const Solved& solved, const Selection& selection, std::span<const Complex> delivered_pu,
+            Team& team);
+  // For a bus that has a loose bound. A reading that was left out may be all that shows a switching, which
+  // that bound doesn't allow for.
+  void widen(BusIndex bus, BusState& state) const;
+  // A quarrel that accuses no meter accounts for so large a sigma.
+  [[nodiscard]] bool explains_without_blame(BusIndex bus, double sigma_pu) const;
+
+ private:
+  static constexpr double well_seen = solver::absent;  // In place of a shift, so that none is greater.
+
+  [[nodiscard]] bool reaches(BusIndex bus) const {
+    return shifts_pu_[bus] > 0 && shifts_pu_[bus] != well_seen;
+  }
+  [[nodiscard]] std::vector<Quarrel> find_seeds(const Solved& solved, const Selection& selection,
+                                                std::span<const Complex> delivered_pu, Team& team) const;
+  void spread(std::span<const Quarrel> seeds, const solver::Solution& solution, const Selection& selection);
+
+  const Layout& layout_;
+  const InjectionModel& injections_;
+  const BusInjections& solved_injections_;
+  const ShownTies& ties_;
+  double model_error_;
+  UnseenTrips unseen_trips_;
+  // By bus.
+  Stream<double> shifts_pu_;
+  Flags over_a_reading_, grave_;
+};
 
 }  // namespace meridian::estimation

@@ -59,6 +59,9 @@ RecentMoves::RecentMoves(const Layout& layout, const ShownTies& ties, bool widen
       ties_(ties),
       widens_(widens),
       usual_(layout.bus_count),
+      frame_of_(layout.bus_count),
+      reached_(layout.bus_count + 1),
+      parents_(layout.bus_count + 1),
       narrow_sigmas_pu_(layout.bus_count) {}
 
 bool RecentMoves::has_history(BusIndex bus, const BusState& state) const {
@@ -73,11 +76,8 @@ bool RecentMoves::is_reference(BusIndex bus, const BusState& state, BusStatus st
 
 // A lone signed voltage may itself be what has moved. While several stations lie it is still the best to go
 // by, unless a better one is beside it, or the accused are and may be right.
-bool RecentMoves::may_lead(BusIndex bus, const Selection& selection) const {
-  const auto is_accused = [&](ChannelIndex viewer) { return selection.is_accused(viewer); };
-  const auto speaks_against = [&](BusIndex at) {
-    return borne_out_[at] != 0 || std::ranges::any_of(layout_.viewers_of[at], is_accused);
-  };
+bool RecentMoves::may_lead(BusIndex bus) const {
+  const auto speaks_against = [&](BusIndex at) { return speaks_against_[at] != 0; };
   return borne_out_[bus] != 0 || (accused_ > 1 && !speaks_against(bus) &&
                                   std::ranges::none_of(layout_.neighbours_of[bus], speaks_against));
 }
@@ -104,36 +104,60 @@ float RecentMoves::move_of(BusIndex bus, const BusState& state, Phasor factor) c
 void RecentMoves::begin_frame(BusIndex bus, const Frame& frame) {
   frame_of_[bus] = static_cast<std::int32_t>(frames_.size());
   frames_.push_back(frame);
-  reached_.push_back(bus);
+  if (std::exchange(is_reached_[bus], 1) == 0) reached_[reached_count_++] = bus;
 }
 
 // Breadth first, from reached_[first] on. A checked bus on the way begins a frame of its own, as one station
 // can move it only a little. Several liars can move it by anything, and one that is found seldom comes alone.
 void RecentMoves::spread(std::size_t first, std::span<const BusState> buses, const auto& is_open) {
-  for (std::size_t next = first; next < reached_.size() && reached_.size() < buses.size(); ++next) {
-    const std::int32_t frame = frame_of_[reached_[next]];
-    for (const grid::BranchEnd& end : layout_.topology.ends_at(reached_[next])) {
-      const BusIndex bus = end.far_bus;
-      if (frame_of_[bus] >= 0 || is_open(end.branch)) continue;
-      if (accused_ == 0 && is_reference(bus, buses[bus], BusStatus::checked)) {
-        const Phasor first_factor = frames_[frame].first_factor;
-        begin_frame(bus,
-                    {quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu), bus, first_factor,
-                     std::min<float>(move_of(bus, buses[bus], first_factor) / sigmas_in_a_move,
-                                     checked_shift_max_pu / alarm_sigmas)});
-      } else {
-        frame_of_[bus] = frame;
-        reached_.push_back(bus);
-      }
+  const std::size_t first_new = reached_count_;
+  // Whether a bus is new can't be predicted, so each is written down, and kept only if it is.
+  std::size_t count = first_new;
+  BusIndex* const reached = reached_.data();
+  BusIndex* const parents = parents_.data();
+  std::uint8_t* const is_reached = is_reached_.data();
+  for (std::size_t next = first; next < count && count < buses.size(); ++next) {
+    const BusIndex parent = reached[next];
+    solver::prefetch(layout_.topology.ends_at(reached[std::min(next + 8, count - 1)]).data());
+    for (const grid::BranchEnd& end : layout_.topology.ends_at(parent)) {
+      const std::uint8_t is_new = (is_reached[end.far_bus] | static_cast<int>(is_open(end.branch))) ^ 1;
+      reached[count] = end.far_bus;
+      parents[count] = parent;
+      is_reached[end.far_bus] |= is_new;
+      count += is_new;
     }
   }
+  reached_count_ = count;
+  for (std::size_t at = first_new; at < count; ++at) {
+    const BusIndex bus = reached[at];
+    const std::int32_t frame = frame_of_[bus] = frame_of_[parents[at]];
+    if (accused_ > 0 || !is_reference(bus, buses[bus], BusStatus::checked)) continue;
+    const Phasor first_factor = frames_[frame].first_factor;
+    begin_frame(bus, {quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu), bus, first_factor,
+                      std::min<float>(move_of(bus, buses[bus], first_factor) / sigmas_in_a_move,
+                                      checked_shift_max_pu / alarm_sigmas)});
+  }
+}
+
+void RecentMoves::find_leaders(const Selection& selection, const solver::Solution& full) {
+  mark_borne_out(layout_, full, selection, borne_out_);
+  accused_ = selection.accused_stations(2);
+  if (accused_ <= 1) return;
+  speaks_against_ = borne_out_;
+  selection.for_each_demoted([&](RowIndex row) {
+    if (layout_.is_channel(row) && selection.is_accused(row))
+      speaks_against_[layout_.meters[row].seen_bus] = 1;
+  });
 }
 
 void RecentMoves::find_frames(const Selection& selection, std::span<const BusState> buses) {
   frames_.clear();
-  reached_.clear();
-  frame_of_.assign(layout_.bus_count, -1);
-  const auto is_done = [&] { return reached_.size() == buses.size(); };
+  reached_count_ = 0;
+  is_reached_.assign(layout_.bus_count, 0);
+  const auto is_done = [&] { return reached_count_ == buses.size(); };
+  const auto reached_from = [&](std::size_t first) {
+    return std::span(reached_).first(reached_count_).subspan(first);
+  };
   const auto seems_open = [&](BranchIndex branch) { return selection.branch(branch) == BranchState::open; };
   const auto is_said_open = [&](BranchIndex branch) { return selection.words().open[branch] != 0; };
   const auto begin_at = [&](BusIndex bus) {
@@ -142,31 +166,31 @@ void RecentMoves::find_frames(const Selection& selection, std::span<const BusSta
   };
   // An island turns at its own frequency, so its own buses come first, even if they are only checked.
   for (const BusStatus status : {BusStatus::anchored, BusStatus::checked}) {
-    const std::size_t first = reached_.size();
+    const std::size_t first = reached_count_;
     for (BusIndex bus = 0; bus < layout_.bus_count && !is_done(); ++bus) {
-      if (frame_of_[bus] < 0 && is_reference(bus, buses[bus], status) &&
-          (status == BusStatus::checked || may_lead(bus, selection)))
+      if (ties_.is_read(bus) && is_reached_[bus] == 0 && (status == BusStatus::checked || may_lead(bus)) &&
+          is_reference(bus, buses[bus], status))
         begin_at(bus);
     }
     spread(first, buses, seems_open);
   }
   // Or only lone. The mean of a large island is then steadier than that one sensor.
   for (BusIndex bus = 0; bus < layout_.bus_count && !is_done(); ++bus) {
-    if (frame_of_[bus] >= 0 || !is_reference(bus, buses[bus], BusStatus::anchored)) continue;
-    const std::size_t first = reached_.size();
+    if (is_reached_[bus] != 0 || !is_reference(bus, buses[bus], BusStatus::anchored)) continue;
+    const std::size_t first = reached_count_;
     begin_at(bus);
     spread(first, buses, seems_open);
-    if (const auto island = std::span(reached_).subspan(first); island.size() >= large_island_buses)
+    if (const auto island = reached_from(first); island.size() >= large_island_buses)
       frames_[frame_of_[bus]] = {.factor = turn_of(island, buses)};
   }
   // But the very reading that is false may have made its bus seem an island.
   spread(0, buses, is_said_open);
   for (BusIndex bus = 0; !is_done(); ++bus) {
-    if (frame_of_[bus] >= 0) continue;
-    const std::size_t first = reached_.size();
+    if (is_reached_[bus] != 0) continue;
+    const std::size_t first = reached_count_;
     begin_frame(bus, {});
     spread(first, buses, is_said_open);
-    frames_.back().factor = turn_of(std::span(reached_).subspan(first), buses);
+    frames_.back().factor = turn_of(reached_from(first), buses);
   }
 }
 
@@ -182,35 +206,33 @@ bool RecentMoves::is_too_new(BusIndex bus) const {
 
 bool RecentMoves::is_sharp(BusIndex bus) const { return narrow_sigmas_pu_[bus] <= anchored_sigma_max_pu; }
 
-void RecentMoves::widen(Instant time, const Selection& selection, const solver::Solution& full,
-                        std::span<BusState> buses) {
-  mark_borne_out(layout_, full, selection, borne_out_);
-  accused_ = selection.accused_stations(2);
-  find_frames(selection, buses);
+inline void RecentMoves::widen(BusIndex bus, float gap_s, float fading, BusState& state) {
+  narrow_sigmas_pu_[bus] = static_cast<float>(state.sigma_pu);
+  if (!widens_ || !may_cover_a_move(state.status)) return;
+  const Usual& usual = usual_[bus];
+  if (is_too_new(bus) && state.status == BusStatus::unchecked) {
+    const double error_pu = std::fmin(state.loose_bound_pu, furthest_from(state.voltage_pu));
+    state.sigma_pu = std::max(state.sigma_pu, error_pu / alarm_sigmas);
+  }
+  if (usual.watched_s == 0) return;
+  const Frame& frame = frames_[frame_of_[bus]];
+  float move_pu = move_of(bus, state, frame.factor);
+  move_pu *= std::max(0.0F, 1 - believed_share(move_pu, gap_s));
+  if (accused_ > 0) move_pu = std::max(move_pu, peak_share * fading * usual.peak_pu);
+  double sigma_pu = move_pu / sigmas_in_a_move + frame.sigma_pu;
+  if (state.status == BusStatus::anchored && move_pu < anchored_move_min_pu) sigma_pu = 0;
+  if (!ties_.is_read(bus)) sigma_pu += sigma_for_sag(state, 1 - length_of(frame.factor));
+  if (sigma_pu <= narrow_sigmas_pu_[bus]) return;
+  state.sigma_pu = std::max(state.sigma_pu, sigma_pu);
+  state.loose_bound_pu += moves_in_a_loose_bound * move_pu;
+}
+
+void RecentMoves::widen(Instant time, std::span<BusState> buses, Team& team) {
   const float gap_s = gap_s_before(time);
   const float fading = std::exp(-gap_s / peak_fading_s);
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    BusState& state = buses[bus];
-    narrow_sigmas_pu_[bus] = static_cast<float>(state.sigma_pu);
-    if (!widens_ || !may_cover_a_move(state.status)) continue;
-    const Usual& usual = usual_[bus];
-    const bool is_unchecked = state.status == BusStatus::unchecked;
-    if (is_unchecked && is_too_new(bus)) {
-      const double error_pu = std::fmin(state.loose_bound_pu, furthest_from(state.voltage_pu));
-      state.sigma_pu = std::max(state.sigma_pu, error_pu / alarm_sigmas);
-    }
-    if (usual.watched_s == 0) continue;
-    const Frame& frame = frames_[frame_of_[bus]];
-    float move_pu = move_of(bus, state, frame.factor);
-    move_pu *= std::max(0.0F, 1 - believed_share(move_pu, gap_s));
-    if (accused_ > 0) move_pu = std::max(move_pu, peak_share * fading * usual.peak_pu);
-    double sigma_pu = move_pu / sigmas_in_a_move + frame.sigma_pu;
-    if (state.status == BusStatus::anchored && move_pu < anchored_move_min_pu) sigma_pu = 0;
-    if (!ties_.is_read(bus)) sigma_pu += sigma_for_sag(state, 1 - length_of(frame.factor));
-    if (sigma_pu <= narrow_sigmas_pu_[bus]) continue;
-    state.sigma_pu = std::max(state.sigma_pu, sigma_pu);
-    state.loose_bound_pu += moves_in_a_loose_bound * move_pu;
-  }
+  team.run_ranges(layout_.bus_count, 512, [&](BusIndex begin, BusIndex end) {
+    for (BusIndex bus = begin; bus < end; ++bus) widen(bus, gap_s, fading, buses[bus]);
+  });
 }
 
 // A confirmed bus's usual voltage is its mean over the last minute, apart from the whole grid's turning. It
@@ -220,7 +242,7 @@ void RecentMoves::remember(Instant time, std::span<const BusState> buses) {
   const float gap_s = gap_s_before(time);
   const std::uint8_t looks = std::exchange(last_, time) == Instant::min() ? first_looks : 1;
   const float fading = std::exp(-gap_s / peak_fading_s);
-  const Phasor turn = turn_of(reached_, buses);
+  const Phasor turn = turn_of(std::span(reached_).first(reached_count_), buses);
   std::vector<Phasor> carried;
   carried.reserve(frames_.size());
   for (const auto& [factor, reference, first_factor, sigma_pu] : frames_) {

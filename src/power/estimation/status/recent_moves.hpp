@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/team.hpp"
 #include "estimation/facts/shown_ties.hpp"
 #include "estimation/memory/learnt_steps.hpp"
 #include "estimation/selection.hpp"
@@ -16,9 +17,11 @@ class RecentMoves {
   // Not `widens` in a network that is declared exact. The caller keeps `ties` up to date.
   RecentMoves(const Layout& layout, const ShownTies& ties, bool widens);
 
-  // It changes nothing that later timestamps go by.
-  void widen(Instant time, const Selection& selection, const solver::Solution& full,
-             std::span<BusState> buses);
+  // Three steps, none of which changes what later timestamps go by. The second reads only the buses' statuses
+  // and values, and the sigmas of those that are anchored or checked.
+  void find_leaders(const Selection& selection, const solver::Solution& full);
+  void find_frames(const Selection& selection, std::span<const BusState> buses);
+  void widen(Instant time, std::span<BusState> buses, Team& team);
   // By bus: as the last widen() found them.
   [[nodiscard]] std::span<const float> narrow_sigmas_pu() const { return narrow_sigmas_pu_; }
   // After widen(), for the same states. A timestamp that is not later than all before it is passed over.
@@ -45,13 +48,13 @@ class RecentMoves {
     float sigma_pu = 0;       // For an error of the reference itself.
   };
 
-  void find_frames(const Selection& selection, std::span<const BusState> buses);
   void begin_frame(BusIndex bus, const Frame& frame);
   void spread(std::size_t first, std::span<const BusState> buses, const auto& is_open);
+  void widen(BusIndex bus, float gap_s, float fading, BusState& state);
   [[nodiscard]] Phasor turn_of(std::span<const BusIndex> some, std::span<const BusState> buses) const;
   [[nodiscard]] bool has_history(BusIndex bus, const BusState& state) const;
   [[nodiscard]] bool is_reference(BusIndex bus, const BusState& state, BusStatus status) const;
-  [[nodiscard]] bool may_lead(BusIndex bus, const Selection& selection) const;
+  [[nodiscard]] bool may_lead(BusIndex bus) const;
   [[nodiscard]] bool is_too_new(BusIndex bus) const;
   [[nodiscard]] bool is_sharp(BusIndex bus) const;
   [[nodiscard]] float move_of(BusIndex bus, const BusState& state, Phasor factor) const;
@@ -60,15 +63,20 @@ class RecentMoves {
   const Layout& layout_;
   const ShownTies& ties_;
   bool widens_;
-  std::vector<Usual> usual_;  // By bus.
+  Stream<Usual> usual_;  // By bus.
   Instant last_ = Instant::min();
 
   // Of the timestamp in hand.
   int accused_ = 0;  // Stations, counted up to two.
-  Flags borne_out_;  // By bus.
+  // By bus.
+  Flags borne_out_;
+  Flags speaks_against_;  // It is borne out, or an accused channel sees it.
   std::vector<Frame> frames_;
   std::vector<std::int32_t> frame_of_;  // By bus.
-  std::vector<BusIndex> reached_;
+  std::vector<BusIndex> reached_;       // The first `reached_count_` of these, in order.
+  std::vector<BusIndex> parents_;       // As those: from which bus the search came.
+  std::size_t reached_count_ = 0;
+  Flags is_reached_;
   std::vector<float> narrow_sigmas_pu_;
 };
 

@@ -11,8 +11,8 @@ bool flow_misses(Complex flow_pu, Complex read_pu) {
 }
 
 std::vector<BranchIndex> stray_flows(const Layout& layout, const Selection& selection,
-                                     std::span<const Complex> values_pu, const solver::Solution& full,
-                                     const State& state) {
+                                     std::span<const Complex> values_pu,
+                                     std::span<const BusIndex> signed_valued, const State& state) {
   const auto voltage_at = [&](NodeIndex node) {
     return node < layout.bus_count ? state.buses[node].voltage_pu
                                    : state.inner_voltages_pu[node - layout.bus_count];
@@ -26,9 +26,7 @@ std::vector<BranchIndex> stray_flows(const Layout& layout, const Selection& sele
     return counts && flow_misses(flow_pu, values_pu[current]);
   };
   std::set<BranchIndex> stray;
-  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
-    if (std::isnan(state.buses[bus].bound_pu) || state.buses[bus].voltage_pu == full.voltages_pu[bus])
-      continue;
+  for (const BusIndex bus : signed_valued) {
     for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
       if (selection.closed(end.branch) && std::ranges::any_of(layout.currents_on[end.branch], is_missed))
         stray.insert(end.branch);

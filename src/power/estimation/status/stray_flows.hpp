@@ -1,7 +1,6 @@
 #pragma once
 
 #include "estimation/selection.hpp"
-#include "solver/solver.hpp"
 
 namespace meridian::estimation {
 
@@ -9,10 +8,10 @@ namespace meridian::estimation {
 bool flow_misses(Complex flow_pu, Complex read_pu);
 
 // Readers work a flow out from two voltages. A bus that has the signed solve's value is within its bound, but
-// across a stiff branch that is far from enough. These are the closed branches at such buses whose flow would
-// then be other than their meters read. In increasing order.
+// across a stiff branch that is far from enough. These are the closed branches at the `signed_valued` buses
+// whose flow would then be other than their meters read. In increasing order.
 std::vector<BranchIndex> stray_flows(const Layout& layout, const Selection& selection,
-                                     std::span<const Complex> values_pu, const solver::Solution& full,
-                                     const State& state);
+                                     std::span<const Complex> values_pu,
+                                     std::span<const BusIndex> signed_valued, const State& state);
 
 }  // namespace meridian::estimation

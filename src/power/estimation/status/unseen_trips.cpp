@@ -1,23 +1,10 @@
 #include "estimation/status/unseen_trips.hpp"
 
-#include <map>
-
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 
 namespace meridian::estimation {
 namespace {
-
-// A bus that no station sees, in one zero injection.
-struct Exposure {
-  RowIndex row;
-  BusIndex bus;
-  double admittance_pu;  // Its coefficient's size.
-};
-
-struct Shift {
-  double size_pu = 0;
-  RowIndex by = -1;
-};
 
 // Of the bus in the row, without one branch.
 double admittance_of(const Layout& layout, const Solved& solved, RowIndex row, BusIndex bus,
@@ -52,61 +39,73 @@ double shift_by_trip(const Layout& layout, const Solved& solved, const ShownTies
 
 }  // namespace
 
-std::vector<Quarrel> shifts_by_unseen_trips(const Layout& layout, const Solved& solved, const ShownTies& ties,
-                                            const Selection& selection) {
-  constexpr int balances_in_a_row = 3;
-  constexpr double margin = 1.25;  // For the errors of the readings themselves.
+bool UnseenTrips::is_unseen(BusIndex bus, const Selection& selection) const {
+  // Only currents are in use at a bus that isn't read.
   const auto sees = [&](ChannelIndex viewer) {
-    const Meter& meter = layout.meters[viewer];
-    return selection.in_use(viewer) && selection.in_use(meter.voltage) &&
-           (!meter.is_current() ||
-            (ties.carries_flow(meter.branch) && layout.rows->weak_row(meter.branch) < 0));
+    const BranchIndex branch = layout_.places[viewer];
+    return selection.in_use(viewer) && ties_.carries_flow(branch) && layout_.rows->weak_row(branch) < 0 &&
+           layout_.meters[viewer].voltage >= 0 && selection.in_use(layout_.meters[viewer].voltage);
   };
-  std::vector<Exposure> exposures;
-  std::map<BusIndex, Shift> shifts;
-  const auto raise = [&](BusIndex bus, double size_pu, RowIndex row) {
-    if (Shift& shift = shifts[bus]; size_pu > shift.size_pu) shift = {size_pu, row};
+  return !ties_.is_read(bus) && std::ranges::none_of(layout_.viewers_of[bus], sees);
+}
+
+void UnseenTrips::expose(RowIndex row, const Solved& solved, const Selection& selection,
+                         std::vector<Exposure>& found) const {
+  constexpr double margin = 1.25;  // For the errors of the readings themselves.
+  const BusIndex centre = layout_.rows->bus_of(row);
+  const auto is_shown = [&](const grid::BranchEnd& end) { return ties_.carries_flow(end.branch); };
+  if (solved.solution.used[row] == 0 || std::ranges::all_of(layout_.topology.ends_at(centre), is_shown))
+    return;
+  const auto add = [&](BusIndex bus) {
+    if (!is_unseen(bus, selection) || solved.solution.variances[bus] == solver::absent) return;
+    if (const double admittance_pu = admittance_of(layout_, solved, row, bus); admittance_pu != 0)
+      found.push_back({row, bus, admittance_pu, margin * shift_by_trip(layout_, solved, ties_, row, bus)});
   };
+  add(centre);
+  std::ranges::for_each(layout_.neighbours_of[centre], add);
+}
+
+void UnseenTrips::raise(BusIndex bus, double size_pu, RowIndex row) {
+  Shift& shift = shifts_[bus];
+  if (!(size_pu > shift.size_pu)) return;
+  if (shift.size_pu == 0) shifted_.push_back(bus);
+  shift = {size_pu, row};
+}
+
+void UnseenTrips::find(const Solved& solved, const Selection& selection, Team& team) {
+  constexpr int balances_in_a_row = 3;
+  for (const BusIndex bus : shifted_) shifts_[bus] = {};
+  shifted_.clear();
   // An idle branch may be open. A bus that it alone ties down is then known only through a tap changer.
-  for (const BranchIndex idle : ties.idle_branches()) {
-    for (const BusIndex bus : {layout.branches[idle].from, layout.branches[idle].to}) {
-      if (ties.is_read(bus) || std::ranges::any_of(layout.viewers_of[bus], sees)) continue;
-      for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
-        if (ties.carries_flow(end.branch)) raise(bus, layout.branches[end.branch].tap_reach, -1);
+  for (const BranchIndex idle : ties_.idle_branches()) {
+    const auto [from, to] = layout_.rows->ends_of(idle);
+    for (const BusIndex bus : {from, to}) {
+      if (!is_unseen(bus, selection)) continue;
+      for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
+        if (ties_.carries_flow(end.branch)) raise(bus, layout_.branches[end.branch].tap_reach, -1);
       }
     }
   }
-  for (RowIndex row = layout.channel_count; row < layout.rows->size(); ++row) {
-    const auto is_shown = [&](const grid::BranchEnd& end) { return ties.carries_flow(end.branch); };
-    if (solved.solution.used[row] == 0 ||
-        std::ranges::all_of(layout.topology.ends_at(layout.rows->bus_of(row)), is_shown))
-      continue;
-    const auto expose = [&](BusIndex bus) {
-      if (ties.is_read(bus) || solved.solution.variances[bus] == solver::absent ||
-          std::ranges::any_of(layout.viewers_of[bus], sees))
-        return;
-      const double admittance_pu = admittance_of(layout, solved, row, bus);
-      if (admittance_pu == 0) return;
-      exposures.push_back({row, bus, admittance_pu});
-      raise(bus, margin * shift_by_trip(layout, solved, ties, row, bus), row);
-    };
-    expose(layout.rows->bus_of(row));
-    std::ranges::for_each(layout.neighbours_of[layout.rows->bus_of(row)], expose);
-  }
+  gather(team, layout_.rows->size() - layout_.channel_count, 512, exposures_,
+         [&](int at, std::vector<Exposure>& found) {
+           expose(layout_.channel_count + at, solved, selection, found);
+         });
+  for (const Exposure& exposure : exposures_) raise(exposure.bus, exposure.shift_pu, exposure.row);
   // A bus that one zero injection has moved passes that on through the next.
   for (int round = 0; round < balances_in_a_row; ++round) {
-    for (const Exposure& from : exposures) {
-      const Shift shift = shifts[from.bus];
+    std::size_t first = 0;  // Of the row.
+    for (std::size_t at = 0; at < exposures_.size(); ++at) {
+      const Exposure& from = exposures_[at];
+      if (exposures_[first].row != from.row) first = at;
+      const Shift shift = shifts_[from.bus];
       if (shift.by < 0 || shift.by == from.row) continue;
-      for (const Exposure& to : std::ranges::equal_range(exposures, from.row, {}, &Exposure::row))
+      for (const Exposure& to : std::span(exposures_).subspan(first)) {
+        if (to.row != from.row) break;
         if (to.bus != from.bus)
           raise(to.bus, shift.size_pu * from.admittance_pu / to.admittance_pu, from.row);
+      }
     }
   }
-  std::vector<Quarrel> found;
-  found.reserve(shifts.size());
-  for (const auto& [bus, shift] : shifts) found.push_back({bus, shift.size_pu});
-  return found;
 }
 
 }  // namespace meridian::estimation

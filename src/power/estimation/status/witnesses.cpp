@@ -209,10 +209,22 @@ void Witnesses::summon(const solver::Problem& problem, const Selection& selectio
   std::ranges::fill(outcomes_, Outcome::unheard);
 }
 
-void Witnesses::grade_fleet(const solver::Problem& problem, const solver::Solution& solution, Team& team) {
+void Witnesses::grade_fleet(const solver::Problem& problem, const solver::Solution& solution) {
   grade_ = fleet_.grade(problem, solution);
-  if (grade_ == Fleet::Grade::ordinary) return;
-  fleet_.sharpen(problem, sharp_problem_);
+  if (grade_ != Fleet::Grade::ordinary) fleet_.sharpen(problem, sharp_problem_);
+}
+
+void Witnesses::list_due(const Flags& wanted) {
+  due_.resize(layout_.bus_count);
+  int count = 0;
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    due_[count] = bus;
+    count += wanted[bus] > usual_.hopeless[bus] ? 1 : 0;
+  }
+  due_.resize(count);
+}
+
+void Witnesses::sharpen_views(Team& team) {
   sharp_views_.resize(views_.size());
   team.run_ranges(layout_.channel_count, 4096, [&](ChannelIndex begin, ChannelIndex end) {
     for (ChannelIndex channel = begin; channel < end; ++channel)
@@ -231,14 +243,9 @@ void Witnesses::grade_fleet(const solver::Problem& problem, const solver::Soluti
 }
 
 void Witnesses::examine(const solver::Problem& problem, const solver::Solution& solution,
-                        const Selection& selection, const Flags& wanted, Team& team) {
-  grade_fleet(problem, solution, team);
-  due_.resize(layout_.bus_count);
-  int due_count = 0;
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    due_[due_count] = bus;
-    due_count += wanted[bus] > usual_.hopeless[bus] ? 1 : 0;
-  }
+                        const Selection& selection, Team& team) {
+  if (grade_ != Fleet::Grade::ordinary) sharpen_views(team);
+  const int due_count = static_cast<int>(due_.size());
   team.run_ranges(due_count, std::clamp(due_count / 64, 8, 256), [&](int begin, int end) {
     const auto buses = std::span(due_).subspan(begin, end - begin);
     // Other cores wrote these, so they are all fetched at once.

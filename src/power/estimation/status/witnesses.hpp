@@ -20,12 +20,14 @@ class Witnesses {
   Witnesses(const Layout& layout, const UsualWitnesses& usual, const ShownTies& ties,
             std::span<const std::int32_t> spurs);
 
-  // Begins anew, with no bus examined.
+  // These three may run side by side. The first begins anew, with no bus examined.
   void summon(const solver::Problem& problem, const Selection& selection,
               const std::vector<NodeId>& sole_paths, Team& team);
-  // Tests the estimate at the buses that `wanted` marks.
+  void list_due(const Flags& wanted);
+  void grade_fleet(const solver::Problem& problem, const solver::Solution& solution);
+  // Then this tests the estimate at the buses that are `wanted`.
   void examine(const solver::Problem& problem, const solver::Solution& solution, const Selection& selection,
-               const Flags& wanted, Team& team);
+               Team& team);
 
   [[nodiscard]] bool checked(BusIndex bus) const { return outcomes_[bus] == Outcome::checked; }
   // Flags the unsigned stations at buses where the estimate failed a test. False if there are no such buses.
@@ -36,7 +38,7 @@ class Witnesses {
   class Hearing;
 
   void prefetch_for(BusIndex bus, const solver::Solution& solution) const;
-  void grade_fleet(const solver::Problem& problem, const solver::Solution& solution, Team& team);
+  void sharpen_views(Team& team);
 
   const Layout& layout_;
   const UsualWitnesses& usual_;

@@ -132,10 +132,11 @@ void UnmeteredTrips::update(Memory& memory, Instant time, Powers now) {
   if (std::exchange(memory.tripped, tripped) != tripped) memory.since = time;
 }
 
-void UnmeteredTrips::follow(Instant time, const solver::Solution& solution, const BusInjections& injections,
-                            const Selection& selection, Team& team) {
+void UnmeteredTrips::follow(const UnmeteredTrips& past, Instant time, const solver::Solution& solution,
+                            const BusInjections& injections, const Selection& selection, Team& team) {
   gather(team, static_cast<int>(memories_.size()), 256, suspects_, [&](int index, auto& found) {
-    Memory& memory = memories_[index];
+    solver::fetch_ahead(&past.memories_[index], 1);
+    Memory& memory = memories_[index] = past.memories_[index];
     if (const auto turn =
             selection.closed(memory.branch) ? turn_across(memory.branch, solution) : std::nullopt)
       follow_slip(memory, time, *turn);

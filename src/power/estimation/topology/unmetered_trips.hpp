@@ -19,9 +19,9 @@ class UnmeteredTrips {
  public:
   explicit UnmeteredTrips(const Layout& layout);
 
-  // Only for a timestamp later than all before it.
-  void follow(Instant time, const solver::Solution& solution, const BusInjections& injections,
-              const Selection& selection, Team& team);
+  // Becomes `past` with one more timestamp, which is later than all before it.
+  void follow(const UnmeteredTrips& past, Instant time, const solver::Solution& solution,
+              const BusInjections& injections, const Selection& selection, Team& team);
   [[nodiscard]] std::vector<BranchIndex> suspects_at(Instant time) const;
   void take_over_from(const UnmeteredTrips& other);
 
