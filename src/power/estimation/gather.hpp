@@ -46,6 +46,12 @@ class Sieve {
     items_[kept_] = item;
     kept_ += keep ? 1 : 0;
   }
+  // For a tight loop, which writes up to so many items there, and then says how many it keeps.
+  [[nodiscard]] Item* room_for(std::size_t count) {
+    if (kept_ + count > items_.size()) items_.resize(2 * kept_ + count);
+    return items_.data() + kept_;
+  }
+  void keep_up_to(const Item* end) { kept_ = end - items_.data(); }
   [[nodiscard]] std::span<Item> kept() { return std::span(items_).first(kept_); }
   [[nodiscard]] std::span<const Item> kept() const { return std::span(items_).first(kept_); }
 

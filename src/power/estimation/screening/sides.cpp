@@ -58,10 +58,13 @@ Sides::Sides(const Layout& layout, Team& team)
       bus_of_claim_(layout.bus_count) {
   for (const ChannelIndex channel : layout.signed_channels) signed_channels_[channel] = 1;
   std::iota(bus_of_claim_.begin(), bus_of_claim_.end(), 0);
+  std::vector<std::vector<ChannelIndex>> across_ratios(layout.bus_count / buses_per_batch + 1);
   for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
     claim_of_[channel] = layout.meters[channel].seen_bus;
-    if (is_across_a_ratio(layout, channel)) across_ratios_.push_back(channel);
+    if (is_across_a_ratio(layout, channel))
+      across_ratios[claim_of_[channel] / buses_per_batch].push_back(channel);
   }
+  across_ratios_ = Lists(across_ratios);
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) claims_at_[bus] = {bus, bus + 1};
   // In a batch, buses with equally many views come together, so that the loops over those are predicted.
   std::iota(weighing_order_.begin(), weighing_order_.end(), 0);
@@ -150,12 +153,8 @@ float Sides::turn_score(ChannelIndex across_tap, const View& other) const {
                                          layout_.branches[layout_.places[across_tap]].drop_variance));
 }
 
-void Sides::split_turned_buses() {
-  for (const ChannelIndex channel : across_ratios_) {
-    solver::prefetch(&layout_.sights[channel]);
-    solver::prefetch(&layout_.meters[channel].end);
-  }
-  for (const ChannelIndex channel : across_ratios_) {
+void Sides::split_turned_buses(std::span<const ChannelIndex> across_ratios) {
+  for (const ChannelIndex channel : across_ratios) {
     const BusIndex bus = claim_of_[channel];
     if (!(turn_score(channel, claims_[bus]) > alarm_score)) continue;
     claims_[bus] = {};
@@ -214,9 +213,11 @@ const std::vector<ViewPair>& Sides::compare(const solver::Problem& problem) {
   });
   team_.run_ranges(layout_.bus_count, buses_per_batch, [&](int begin, int end) {
     prefetch_entries(layout_.viewers_of.between(begin, end), views_);
+    const auto across_ratios = across_ratios_[begin / buses_per_batch];
+    prefetch_entries(across_ratios, layout_.sights, layout_.meters);
     for (int at = begin; at < end; ++at) weigh_bus(weighing_order_[at]);
+    split_turned_buses(across_ratios);
   });
-  split_turned_buses();
   split_.clear();
   solver::for_each_flag(is_split_, 1, [&](BusIndex bus) { split_.push_back(bus); });
   const auto find_conflicts = [&](int at, std::vector<ViewPair>& found) {
@@ -325,87 +326,118 @@ void Sides::handicap(std::span<const RowIndex> suspects, const Flags& suspected)
   }
 }
 
-inline void Sides::add_link(Claim first, Claim second, float fit, Batch& batch) const {
-  fit -= suspect_penalty * static_cast<float>(doubted_claims_[first] ^ doubted_claims_[second]);
-  const bool sure = (static_cast<int>(fit >= sure_fit) &
-                     static_cast<int>(std::max(first, second) < layout_.bus_count)) != 0;
-  batch.sure.offer({first, second}, sure);
-  batch.weak.offer({first, second, fit, 0}, !sure);
-}
-
-[[gnu::flatten]] void Sides::link_across(BranchIndex begin, BranchIndex end, const Selection& selection,
-                                         Batch& batch) const {
-  // These first loops have few branches, so that their cache misses overlap.
-  std::array<std::uint8_t, branches_per_batch> measured{}, disputed{}, remembered{};
-  Sieve<BranchIndex> disputed_branches;
+// Each claim at one end of a closed branch with each at the other. Few buses have more than one.
+void Sides::pair_across(BranchIndex begin, BranchIndex end, const Selection& selection, Batch& batch) const {
   const int number = begin / branches_per_batch;
-  solver::prefetch(currents_.data(), first_current_[number],
-                   first_current_[number + 1] - first_current_[number]);
+  const auto currents = std::span(currents_).subspan(first_current_[number],
+                                                     first_current_[number + 1] - first_current_[number]);
+  solver::fetch_whole(currents);
   solver::prefetch(&usual_->across(begin), 0, end - begin);
+  for (const Current& current : currents) solver::prefetch(&views_[current.channel]);
+  // These first loops have few branches, so that their cache misses overlap.
+  std::array<std::uint8_t, branches_per_batch> measured{}, disputed{};
+  std::size_t count = 0;
   for (BranchIndex branch = begin; branch < end; ++branch) {
     const auto [from, to] = layout_.rows->ends_of(branch);
-    disputed[branch - begin] = is_split_[from] | is_split_[to];
-    disputed_branches.offer(branch, disputed[branch - begin] != 0);
+    disputed[branch - begin] = (is_split_[from] | is_split_[to]) & static_cast<int>(selection.closed(branch));
+    count += claims_at_[from].size() * claims_at_[to].size();
     solver::prefetch(&claims_[from]);
     solver::prefetch(&claims_[to]);
   }
-  for (const BranchIndex branch : disputed_branches.kept())
-    remembered[branch - begin] = usual_->is_remembered(branch) ? 1 : 0;
-  Sieve<Current> vouching;  // On the disputed branches, and in the end with claims in place of channels.
-  for (int at = first_current_[number]; at < first_current_[number + 1]; ++at) {
-    const Current& current = currents_[at];
-    const int vouched = vouches(current.channel) ? 1 : 0;
-    measured[current.branch - begin] |= vouched;
-    vouching.offer(current, (vouched & disputed[current.branch - begin]) != 0);
+  Sieve<Current> vouching;  // On the disputed branches.
+  Current* vouched = vouching.room_for(currents.size() + 1);
+  for (const Current& current : currents) {
+    const int does = vouches(current.channel) ? 1 : 0;
+    measured[current.branch - begin] |= does;
+    *vouched = current;
+    vouched += does & disputed[current.branch - begin];
   }
-  for (Current& current : vouching.kept())
-    current = {claim_of_[current.channel], claim_of_[current.voltage], current.branch};
+  vouching.keep_up_to(vouched);
 
-  std::span<const Current> later = vouching.kept();
+  Candidate* next = batch.candidates.room_for(count + 1);
+  std::array<Candidate*, branches_per_batch> firsts;
   for (BranchIndex branch = begin; branch < end; ++branch) {
-    if (!selection.closed(branch)) continue;
-    const UsualSteps::Step step = usual_->across(branch);
-    const auto add = [&](Claim from, Claim to, int is_measured) {
-      const float fit = fit_between(claims_[to], carried(claims_[from], step.ratio, step));
-      add_link(from, to, fit + static_cast<float>(is_measured) * measured_bonus, batch);
-      return fit < jump_fit;
-    };
-    const auto note = [&](Claim from, Claim to, bool jumped) {
-      batch.jumps.offer({branch, from, to, (signed_claims_[from] & signed_claims_[to]) != 0}, jumped);
-    };
     const auto [from_bus, to_bus] = layout_.rows->ends_of(branch);
-    if (claims_[from_bus].exists() && claims_[to_bus].exists()) {
-      if (add(from_bus, to_bus, measured[branch - begin]))
-        note(from_bus, to_bus, usual_->is_remembered(branch));
+    if (disputed[branch - begin] == 0) {
+      *next = {from_bus, to_bus, branch, static_cast<float>(measured[branch - begin]) * measured_bonus};
+      next += selection.closed(branch) ? 1 : 0;
       continue;
     }
-    if (disputed[branch - begin] == 0) continue;
-    while (!later.empty() && later.front().branch < branch) later = later.subspan(1);
-    const auto own = later.first(
-        std::ranges::find_if(later, [&](const Current& c) { return c.branch > branch; }) - later.begin());
-    for (Claim from = claims_at_[from_bus].first; from < claims_at_[from_bus].last; ++from) {
-      for (Claim to = claims_at_[to_bus].first; to < claims_at_[to_bus].last; ++to) {
-        if (!claims_[from].exists() || !claims_[to].exists()) continue;
-        int is_measured = 0;
-        for (const auto& [seen, near, on] : own) {
-          is_measured |= (static_cast<int>(seen == from) & static_cast<int>(near == to)) |
-                         (static_cast<int>(seen == to) & static_cast<int>(near == from));
-        }
-        note(from, to, (static_cast<int>(add(from, to, is_measured)) & remembered[branch - begin]) != 0);
-      }
+    firsts[branch - begin] = next;
+    const Range froms = claims_at_[from_bus];
+    const Range tos = claims_at_[to_bus];
+    Claim from = froms.first;
+    Claim to = tos.first;
+    for (const Candidate* const last = next + froms.size() * tos.size(); next != last; ++next) {
+      *next = {from, to, branch, 0};
+      const bool wraps = ++to == tos.last;
+      to = wraps ? tos.first : to;
+      from += wraps ? 1 : 0;
     }
+  }
+  batch.candidates.keep_up_to(next);
+  for (const auto& [channel, voltage, branch] : vouching.kept()) {
+    const auto [from_bus, to_bus] = layout_.rows->ends_of(branch);
+    const Range froms = claims_at_[from_bus];
+    const Range tos = claims_at_[to_bus];
+    const bool looks_back = froms.has(claim_of_[channel]);
+    const Claim from = claim_of_[looks_back ? channel : voltage];
+    const Claim to = claim_of_[looks_back ? voltage : channel];
+    if (froms.has(from) && tos.has(to))
+      firsts[branch - begin][(from - froms.first) * tos.size() + (to - tos.first)].bonus = measured_bonus;
   }
 }
 
-void Sides::link_within(BusIndex bus, Batch& batch) const {
+void Sides::pair_within(BusIndex bus, Batch& batch) const {
   for_each_pair_at(bus, [&](ChannelIndex first, ChannelIndex second) {
-    const View& one = claims_[claim_of_[first]];
-    const View& other = claims_[claim_of_[second]];
-    if (!one.exists() || !other.exists()) return;
-    const float fit = fit_between(one, other);
-    add_link(claim_of_[first], claim_of_[second], fit + (agree_closely(first, second) ? measured_bonus : 0),
-             batch);
+    batch.candidates.offer(
+        {claim_of_[second], claim_of_[first], -1, agree_closely(first, second) ? measured_bonus : 0}, true);
   });
+}
+
+// Makes links of the candidates whose claims exist.
+void Sides::weigh_links(Batch& batch) const {
+  constexpr UsualSteps::Step within_a_bus{.ratio = 1};
+  const std::span<const Candidate> all = batch.candidates.kept();
+  Pair* sure = batch.sure.room_for(all.size() + 1);
+  Link* weak = batch.weak.room_for(all.size() + 1);
+  Jump* jump = batch.jumps.room_for(all.size() + 1);
+  const View* const claims = claims_.data();
+  const std::uint8_t* const doubted = doubted_claims_.data();
+  const BusIndex bus_count = layout_.bus_count;
+  FitBatch fits;
+  for (std::size_t begin = 0; begin < all.size(); begin += FitBatch::size) {
+    const auto some = all.subspan(begin, std::min(FitBatch::size, all.size() - begin));
+    for (std::size_t at = 0; at < some.size(); ++at) {
+      const UsualSteps::Step& step = some[at].branch < 0 ? within_a_bus : usual_->across(some[at].branch);
+      fits.set(at, claims[some[at].second], carried(claims[some[at].first], step.ratio, step));
+    }
+    fits.evaluate(some.size());
+    for (std::size_t at = 0; at < some.size(); ++at) {
+      const auto [first, second, branch, bonus] = some[at];
+      const float fit =
+          fits.fit(at) + bonus - suspect_penalty * static_cast<float>(doubted[first] ^ doubted[second]);
+      const int exists = fits.both_exist(at) ? 1 : 0;
+      const int is_sure =
+          static_cast<int>(fit >= sure_fit) & static_cast<int>(std::max(first, second) < bus_count);
+      *sure = {first, second};
+      sure += exists & is_sure;
+      *weak = {first, second, fit, 0};
+      weak += exists & (1 - is_sure);
+      *jump = {branch, first, second, false};
+      jump += exists & static_cast<int>(fits.fit(at) < jump_fit) & static_cast<int>(branch >= 0);
+    }
+  }
+  batch.sure.keep_up_to(sure);
+  batch.weak.keep_up_to(weak);
+  batch.jumps.keep_up_to(jump);
+  for (Link& link : batch.weak.kept()) link.rank = rank_of(link.fit);
+  jump = batch.jumps.kept().data();
+  for (const auto [branch, from, to, is_signed] : batch.jumps.kept()) {
+    *jump = {branch, from, to, (signed_claims_[from] & signed_claims_[to]) != 0};
+    jump += usual_->is_remembered(branch) ? 1 : 0;
+  }
+  batch.jumps.keep_up_to(jump);
 }
 
 // No fit is worse than minus the miss's score.
@@ -445,18 +477,18 @@ const std::vector<Sides::Jump>& Sides::link(const UsualSteps& usual, const Selec
   batches_.resize(2 * static_cast<std::size_t>(across));
   team_.run_along(across, [&](int number) {
     for (Batch* batch : {&batches_[number], &batches_[across + number]}) {
+      batch->candidates.clear();
       batch->sure.clear();
       batch->weak.clear();
       batch->jumps.clear();
     }
     const BranchIndex begin = number * branches_per_batch;
-    link_across(begin, std::min(begin + branches_per_batch, layout_.rows->branch_count()), selection,
+    pair_across(begin, std::min(begin + branches_per_batch, layout_.rows->branch_count()), selection,
                 batches_[number]);
     for (std::size_t at = split_.size() * number / across; at < split_.size() * (number + 1) / across; ++at)
-      link_within(split_[at], batches_[across + number]);
-    for (Batch* batch : {&batches_[number], &batches_[across + number]}) {
-      for (Link& link : batch->weak.kept()) link.rank = rank_of(link.fit);
-    }
+      pair_within(split_[at], batches_[across + number]);
+    weigh_links(batches_[number]);
+    weigh_links(batches_[across + number]);
   });
   for (const Batch& batch : batches_)
     jumps_.insert(jumps_.end(), batch.jumps.kept().begin(), batch.jumps.kept().end());
@@ -657,14 +689,19 @@ float Sides::fit_of_step(ChannelIndex current) const {
 }
 
 std::vector<float> Sides::border_fits(std::span<const StationIndex> without) const {
+  constexpr std::uint8_t inner = 1;
+  constexpr std::uint8_t outer = 2;
+  Flags kinds_of_sides(count_), kinds(claims_.size());
+  std::ranges::transform(without, kinds_of_sides.begin(),
+                         [](StationIndex one) { return one < 0 ? 0 : outer; });
+  kinds_of_sides[trusted] = inner;
+  std::ranges::transform(std::span(side_of_claim_).first(kinds.size()), kinds.begin(),
+                         [&](Index side) { return kinds_of_sides[side]; });
   using Border = std::vector<std::pair<Index, float>>;
   const auto examine = [&](const Link& link, Border& found) {
-    const Index first = side_of_claim_[link.first];
-    const Index second = side_of_claim_[link.second];
-    const Index side = std::max(first, second);
-    if ((static_cast<int>(std::min(first, second) != trusted) | static_cast<int>(without[side] < 0)) != 0)
-      return;
-    const Claim inside = first == trusted ? link.first : link.second;
+    if ((kinds[link.first] | kinds[link.second]) != (inner | outer)) return;
+    const Index side = std::max(side_of_claim_[link.first], side_of_claim_[link.second]);
+    const Claim inside = kinds[link.first] == inner ? link.first : link.second;
     const auto is_its_own = [&](ChannelIndex viewer) {
       return claim_of_[viewer] == inside && layout_.owners[viewer] == without[side];
     };

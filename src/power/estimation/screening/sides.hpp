@@ -84,8 +84,15 @@ class Sides {
     std::int32_t rank;  // Its turn to be joined.
   };
   using Pair = grid::DisjointSets::Pair;
+  // Two claims that may be linked.
+  struct Candidate {
+    Claim first, second;
+    BranchIndex branch;  // -1 within a bus.
+    float bonus;
+  };
   // The links across some branches, or within some split buses. One thread makes them.
   struct alignas(solver::cache_line) Batch {
+    Sieve<Candidate> candidates;
     Sieve<Pair> sure;
     Sieve<Link> weak;
     Sieve<Jump> jumps;
@@ -96,6 +103,9 @@ class Sides {
   };
   struct Range {
     Claim first = 0, last = 0;
+
+    [[nodiscard]] std::size_t size() const { return last - first; }
+    [[nodiscard]] bool has(Claim claim) const { return static_cast<std::uint32_t>(claim - first) < size(); }
   };
   struct Miss {
     std::complex<float> share, without_taps;
@@ -112,16 +122,16 @@ class Sides {
   void prefetch(ChannelIndex channel) const;
   void weigh_bus(BusIndex bus);
   [[nodiscard]] float turn_score(ChannelIndex across_tap, const View& other) const;
-  void split_turned_buses();
+  void split_turned_buses(std::span<const ChannelIndex> across_ratios);
   [[nodiscard]] bool contradict(ChannelIndex first, ChannelIndex second) const;
   void split_claims();
   template <class Visit>
   void for_each_pair_at(BusIndex bus, const Visit& visit) const;
   [[nodiscard]] bool vouches(ChannelIndex channel) const;
-  void add_link(Claim first, Claim second, float fit, Batch& batch) const;
-  void link_across(BranchIndex begin, BranchIndex end, const Selection& selection, Batch& batch) const;
+  void weigh_links(Batch& batch) const;
+  void pair_across(BranchIndex begin, BranchIndex end, const Selection& selection, Batch& batch) const;
   [[nodiscard]] bool may_have_jumped(const UsualSteps& usual, const Selection& selection) const;
-  void link_within(BusIndex bus, Batch& batch) const;
+  void pair_within(BusIndex bus, Batch& batch) const;
   [[nodiscard]] bool agree_closely(ChannelIndex first, ChannelIndex second) const;
   void start_feuds(std::span<const ViewPair> conflicts);
   void join_unless_feuding(Claim first, Claim second);
@@ -138,8 +148,8 @@ class Sides {
   Stream<View> views_;             // By channel.
   Flags signed_channels_, sharp_;  // By channel.
   Stream<BusIndex> weighing_order_;
-  std::vector<ChannelIndex> across_ratios_;     // The currents whose views a tap can scale, but not turn.
-  Stream<Current> currents_;                    // In order of their branches.
+  Lists across_ratios_;       // By batch of buses: the currents whose views a tap can scale, but not turn.
+  Stream<Current> currents_;  // In order of their branches.
   std::vector<std::int32_t> first_current_{0};  // By batch of branches, and one more.
   Flags signed_claims_, doubted_claims_;
   Stream<Claim> claim_of_;       // By channel.
