@@ -52,15 +52,18 @@ struct Level {
   std::int32_t shared_niceness;
 };
 
+// A real-time thread that wakes takes its last core from any lower one, even while other cores idle. A
+// solver's thread that is moved so loses its cache and holds up its team, so nothing that wakes often is
+// above it. See journal/where-the-time-goes.md.
 constexpr std::array<Level, 9> levels{{{0, 10, 0, 10},
                                        {0, 5, 0, 5},
                                        {0, 0, 0, 0},
                                        {0, 0, 0, -15},
-                                       {1, -18, 400, -13},
-                                       {2, -18, 1000, -13},
-                                       {3, -18, 0, -13},
-                                       {4, -18, 400, -13},
-                                       {5, -5, 400, -15}}};
+                                       {3, -18, 400, -13},
+                                       {1, -18, 1000, -13},
+                                       {2, -18, 0, -13},
+                                       {3, -18, 400, -13},
+                                       {3, -5, 400, -15}}};
 
 // How the program began.
 const int starting_niceness = getpriority(PRIO_PROCESS, 0);

@@ -17,6 +17,7 @@
 #include "concentrator/sources/lost_keys.hpp"
 #include "devices/socket_network.hpp"
 #include "node/link_messages.hpp"
+#include "node/unread.hpp"
 #include "site/folder.hpp"
 #include "site/history/history.hpp"
 #include "wire/model_preparation.hpp"
@@ -150,7 +151,7 @@ class Concentrator final : public node::Node {
 
   void on_wake(Instant now) override {
     latest_wake_ = std::max(latest_wake_, now - wake_asked_);
-    const Instant sockets_read_through = now - unread_for();
+    const Instant sockets_read_through = now - node::unread_for(host_);
     const Duration devices_behind = devices_ ? devices_->unread_for() : 0us;
     const Instant read_before =
         std::exchange(read_through_, std::min(sockets_read_through, now - devices_behind));
@@ -229,11 +230,6 @@ class Concentrator final : public node::Node {
 
  private:
   [[nodiscard]] SlotRate rate() const { return site_->settings.rate; }
-
-  // How long a frame may have been waiting in a socket. A simulated host hands each over as it comes.
-  [[nodiscard]] Duration unread_for() const {
-    return host_.loop() != nullptr ? net::steady_clock() - host_.loop()->read_through() : 0us;
-  }
 
   [[nodiscard]] nlohmann::json spool_losses() const {
     nlohmann::json list = nlohmann::json::array();

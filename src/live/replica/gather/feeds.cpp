@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agreement/timing.hpp"
+#include "node/unread.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -226,6 +227,8 @@ int Feeds::count_unfinished(Slot slot) const {
   return static_cast<int>(std::ranges::count_if(
       feeds_, [&](const auto& entry) { return !entry.second.is_complete(slot) && is_live(entry.second); }));
 }
+
+Duration Feeds::unread_for() const { return node::unread_for(host_); }
 
 bool Feeds::grant_grace(Slot slot) {
   bool granted = false;

@@ -47,6 +47,7 @@ class Feeds {
   // All but the silent ones.
   [[nodiscard]] bool have_finished(Slot slot) const;
   [[nodiscard]] int count_unfinished(Slot slot) const;  // Of those that are heard.
+  [[nodiscard]] Duration unread_for() const;            // How long a batch may have been waiting to be read.
   // Whether one of those may be waited for a little longer. Each may only now and then.
   bool grant_grace(Slot slot);
   // How far most of those that are heard are behind. No minority can raise it.

@@ -384,6 +384,11 @@ bool Intake::is_past_resending(Slot slot) const {
 bool Intake::is_held_up_by_us(Slot slot, const OpenSlot& open) const {
   const int unfinished = feeds_.count_unfinished(slot);
   if (unfinished == 0) return false;
+  // Their batches may have come in time, and be waiting behind those that we have just read.
+  if (member_.now() - std::min(feeds_.unread_for(), catching_up_max) < latest_close(slot)) {
+    member_.wake_by(std::max(member_.now(), latest_close(slot)));
+    return true;
+  }
   const bool is_behind = member_.peers().most_are_strained() || feeds_.lag() > catching_up_max;
   const Duration until = is_behind ? *open.overtime_ends : open.caught_up_at;
   if (member_.watch().steady() >= until)
