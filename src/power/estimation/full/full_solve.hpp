@@ -21,8 +21,9 @@ class FullSolve {
   // Blames and solves again until every test passes. If the rounds run out first, what still fails is flagged
   // as unfinished.
   void finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
-  // Once nothing more will be taken out. It changes no solve.
-  void flag_fringes(const UsualSteps& usual, const SignedState& signed_state, Selection& selection);
+  // Once nothing more will be taken out. The unsigned channels beside a plot that are to be flagged.
+  std::vector<ChannelIndex> find_fringes(const UsualSteps& usual, const SignedState& signed_state,
+                                         const Selection& selection);
   // Both without tests. The second is for the values of the last solve.
   void solve(std::span<const Complex> values_pu, const Selection& selection);
   void solve_again(std::span<const Complex> values_pu, const Selection& selection);
@@ -53,7 +54,6 @@ class FullSolve {
   void weigh(std::span<const Complex> values_pu, const Selection& selection);
   void reweigh(std::span<const Complex> values_pu, const Selection& selection);
   void solve_problem();
-  void expect(const Selection& selection);
   void find_suspects(int round);
   void blame_in_rounds(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
   bool blame_odd_currents(const ResidualTest::Suspect& suspect, Selection& selection) const;
@@ -83,7 +83,6 @@ class FullSolve {
   solver::Problem problem_;
   Flags changed_;           // By row: since the last solve.
   bool is_solved_ = false;  // The solver last saw problem_, but for those.
-  Flags expected_rows_, expected_open_;
   solver::Solver solver_;
   const solver::Solution* solution_ = nullptr;
   NeighbourTest neighbour_test_;
