@@ -1,6 +1,7 @@
 """Subscribes to Meridian's checked grid states, and reads its archive. See docs/use/python.md."""
 
 from .archive import Archive, Incomplete, Series, in_pieces
+from .equipment import Equipment, NamedBus, NamedStation
 from .events import Events
 from .records import (
     Bus, Cell, Estimate, Finding, Frequency, Island, MovedEnd, Section, Skipped, Status, Transformer,
@@ -14,6 +15,7 @@ __all__ = [
     "Archive",
     "Bus",
     "Cell",
+    "Equipment",
     "Estimate",
     "Events",
     "Filter",
@@ -23,6 +25,8 @@ __all__ = [
     "Incomplete",
     "Island",
     "MovedEnd",
+    "NamedBus",
+    "NamedStation",
     "Refused",
     "Section",
     "Series",

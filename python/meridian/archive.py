@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, BinaryIO
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from .equipment import look_up
 from .gateways import Gateways, span_query
 from .gateways import Incomplete as Incomplete  # noqa: F401
 from .site import Site
@@ -19,6 +20,8 @@ from .tables import Columns, read_tables
 
 if TYPE_CHECKING:
     from pandas import DataFrame
+
+_NAMES_LISTED_MAX = 200  # For more, one answer with all names is quicker.
 
 
 @dataclass(frozen=True)
@@ -40,14 +43,14 @@ class Archive:
     def __init__(self, site: Site, urls: Iterable[str] = (), timeout_s: float = 60) -> None:
         self._gateways = Gateways(site, urls, timeout_s)
 
-    def signals(self, start: datetime, end: datetime, stations: Iterable[int] = (), names: Iterable[str] = (),
-                allow_incomplete: bool = False) -> list[Series]:
+    def signals(self, start: datetime, end: datetime, stations: Iterable[int | str] = (),
+                names: Iterable[str] = (), allow_incomplete: bool = False) -> list[Series]:
         """Everything that the frames hold, as it was sent. Phasors are in volts and amperes."""
         query = {**_readings_query(start, end, stations, names), "format": "signals",
                  "allow_incomplete": "true" if allow_incomplete else ""}
         return _to_series(csv.DictReader(io.StringIO(self._gateways.get("readings", query).decode())))
 
-    def readings(self, start: datetime, end: datetime, stations: Iterable[int] = (),
+    def readings(self, start: datetime, end: datetime, stations: Iterable[int | str] = (),
                  names: Iterable[str] = (), allow_incomplete: bool = False,
                  units: str = "pu") -> list[Series]:
         """The model's channels with their corrections: per unit, or with units="si" in volts and amperes."""
@@ -66,15 +69,15 @@ class Archive:
                                      remarks[columns.codes["quality", station][rows]]))
         return series
 
-    def readings_frame(self, start: datetime, end: datetime, stations: Iterable[int] = (),
+    def readings_frame(self, start: datetime, end: datetime, stations: Iterable[int | str] = (),
                        names: Iterable[str] = (), *, quantities: Iterable[str] = ("magnitude", "angle"),
                        units: str = "pu", allow_incomplete: bool = False) -> DataFrame:
         """The same as a pandas frame. The other quantities are mw, mvar, hz and hz_per_s."""
         query = {**_readings_query(start, end, stations, names), "quantities": _listed(quantities),
                  "units": units}
-        return _to_frame(self._read_tables("readings", query, allow_incomplete))
+        return self._named(_to_frame(self._read_tables("readings", query, allow_incomplete)), "stations", start, end)
 
-    def estimates_frame(self, start: datetime, end: datetime, buses: Iterable[int] = (), *,
+    def estimates_frame(self, start: datetime, end: datetime, buses: Iterable[int | str] = (), *,
                         quantities: Iterable[str] = ("vm", "va"), corrections: bool = True,
                         allow_incomplete: bool = False) -> DataFrame:
         """Each timestamp's last version, or without `corrections` its first, as a pandas frame.
@@ -85,7 +88,15 @@ class Archive:
         rests = "".join(f",{name}_rest" for name in ("vm", "va") if name in asked.split(","))
         query = {**span_query(start, end), "buses": _listed(buses), "quantities": asked + rests,
                  "corrections": "" if corrections else "false"}
-        return _to_frame(self._read_tables("estimates", query, allow_incomplete))
+        return self._named(_to_frame(self._read_tables("estimates", query, allow_incomplete)), "buses", start, end)
+
+    def _named(self, frame: DataFrame, kind: str, start: datetime, end: datetime) -> DataFrame:
+        shown = {subject.partition("/")[0] for _, subject in frame.columns}
+        numbers = sorted(int(subject) for subject in shown if subject.isdigit())
+        found = look_up(self._gateways, kind, numbers if len(numbers) <= _NAMES_LISTED_MAX else None, (start, end))
+        named = {str(entry["bus" if kind == "buses" else "station"]): entry["name"] for entry in found}
+        frame.attrs["names"] = {number: name for number, name in named.items() if number in shown}
+        return frame
 
     def _read_tables(self, route: str, query: dict[str, str], allow_incomplete: bool) -> Columns:
         doubted: list[Incomplete] = []
@@ -119,7 +130,7 @@ def _listed(items: Iterable[object]) -> str:
     return items if isinstance(items, str) else ",".join(map(str, items))
 
 
-def _readings_query(start: datetime, end: datetime, stations: Iterable[int],
+def _readings_query(start: datetime, end: datetime, stations: Iterable[int | str],
                     names: Iterable[str]) -> dict[str, str]:
     return {**span_query(start, end), "stations": _listed(stations), "channels": _listed(names)}
 

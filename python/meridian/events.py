@@ -77,7 +77,8 @@ class Events:
     def __init__(self, site: Site, urls: Iterable[str] = (), timeout_s: float = 15) -> None:
         self._gateways = Gateways(site, urls, timeout_s)
 
-    def between(self, start: datetime, end: datetime, kinds: Iterable[str] = (), buses: Iterable[int] = (),
+    def between(self, start: datetime, end: datetime, kinds: Iterable[str] = (),
+                buses: Iterable[int | str] = (),
                 allow_incomplete: bool = False) -> EventList:
         """Those that went on at some time in the span, in the order in which they began.
 

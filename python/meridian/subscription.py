@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import wire
+from .equipment import with_numbers
 from .grace import Grace
 from .link import Link
 from .merger import Merger
@@ -127,7 +128,7 @@ class Subscription:
         self._site = site
         self._tls = site.tls()  # Raises if there is no credential.
         self._tls_written = self._files_written()
-        self._wanted = wanted
+        self._wanted = wanted = with_numbers(wanted, site)
         self._two_gateways = two_gateways
         self._merger = Merger(site.frames_per_second, site.deadline_s, wanted.every, on_correction)
         self._roster = Roster(site, first_gateway)

@@ -64,7 +64,7 @@ class Refused(Exception):
 class Filter:
     """The listed buses and all those of the listed areas; every bus if neither is given."""
 
-    buses: Sequence[int] | None = None
+    buses: Sequence[int | str] | None = None  # Numbers, names or mRIDs.
     areas: Sequence[int] | None = None
     every: int = 1  # Only slots that are a multiple of this.
     findings: bool = True
@@ -89,7 +89,7 @@ def time_of(slot: int, frames_per_second: int) -> datetime:
     return EPOCH + timedelta(microseconds=(slot * 1_000_000 + frames_per_second // 2) // frames_per_second)
 
 
-def _list(layout: str, numbers: Sequence[int] | None) -> bytes:
+def _list(layout: str, numbers: Sequence[int | str] | None) -> bytes:
     listed = () if numbers is None else numbers
     return struct.pack(f"<I{len(listed)}{layout}", len(listed), *listed)
 

@@ -30,8 +30,10 @@ export interface ModelTables {
   buses: {
     number: number[];
     name: string[];
+    mrid?: string[];
     kv: number[];
     area: number[];
+    covered: boolean[];
     cell?: number[];
     x: number[];
     y: number[];
@@ -40,6 +42,8 @@ export interface ModelTables {
     from: number[];
     to: number[];
     circuit: string[];
+    name?: string[];
+    mrid?: string[];
     transformer: boolean[];
     ratio?: number[];
     in_service: boolean[];
@@ -47,6 +51,10 @@ export interface ModelTables {
   };
   stations: { id: number[]; name: string[]; signed: boolean[]; concentrators: string[][] };
   channels: { station: number[]; name: string[]; bus: number[]; branch: number[] };
+}
+
+export interface Names {
+  buses: { bus: number; name: string; kv: number }[];
 }
 
 export interface Incident {
@@ -193,6 +201,7 @@ export interface Topology {
   disagreements: {
     kind: string;
     name: string;
+    bus_name?: string;
     substation?: string | null;
     reported: string;
     readings: string;

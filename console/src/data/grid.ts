@@ -13,6 +13,8 @@ export interface Picture {
   estimate: Estimate;
 }
 
+export const madeUpNumberLeast = 100_000_000;
+
 const rowsOf = <Key>(keys: Key[]) => new Map(keys.map((key, row) => [key, row]));
 
 function groupRows(groups: number, ...columns: number[][]) {
@@ -63,13 +65,40 @@ export class Grid {
   cellOf = (bus: number) => this.buses.cell?.[bus] ?? 1;
   farEnd = (branch: number, bus: number) => this.branches.from[branch] + this.branches.to[branch] - bus;
 
-  /** "Bus 7 Ashbank" */
+  /** A number that was made from an mRID means nothing to users. */
+  private isMadeUp = (row: number) =>
+    this.buses.mrid !== undefined && this.buses.number[row] >= madeUpNumberLeast;
+
+  /** Where there is room for only one: the case's own number, or else the name. */
+  label(number: number): string {
+    const row = this.rowOf({ kind: "bus", key: number }) ?? -1;
+    return (this.isMadeUp(row) && this.buses.name[row]) || String(number);
+  }
+
+  /** "Bus 7 Ashbank", or in an EMS's model "Bus ASHBANK/A400, 400 kV". */
   title(subject: Subject): string {
     const row = this.rowOf(subject) ?? -1;
-    if (subject.kind === "line")
-      return `${this.branches.transformer[row] ? "Transformer" : "Line"} ${subject.key}`;
-    const [noun, table] = subject.kind === "bus" ? ["Bus", this.buses] : ["Station", this.stations];
-    return `${noun} ${subject.key} ${table.name[row] ?? ""}`.trim();
+    const { name, kv } = this.buses;
+    if (subject.kind === "station") return `Station ${subject.key} ${this.stations.name[row] ?? ""}`.trim();
+    if (subject.kind === "bus")
+      return this.isMadeUp(row) && name[row]
+        ? `Bus ${name[row]}, ${kv[row]} kV`
+        : `Bus ${subject.key} ${name[row] ?? ""}`.trim();
+    const own = this.branches.name?.[row] ?? "";
+    const ends = [this.branches.from[row], this.branches.to[row]];
+    const levels = [...new Set(ends.map((bus) => kv[bus]))].filter((level) => level > 1);
+    const words =
+      own && ends.some(this.isMadeUp) ? `${own}, ${levels.join("/")} kV` : `${subject.key} ${own}`;
+    return `${this.branches.transformer[row] ? "Transformer" : "Line"} ${words}`.trim();
+  }
+
+  /** All that a search should find it by. */
+  aliases(subject: Subject): string {
+    const row = this.rowOf(subject) ?? -1;
+    if (subject.kind === "station") return this.title(subject);
+    const mrid = (subject.kind === "bus" ? this.buses : this.branches).mrid?.[row] ?? "";
+    const turned = subject.kind === "line" ? subject.key.replace(/^(\d+)-(\d+)/, "$2-$1") : "";
+    return [this.title(subject), subject.key, turned, mrid].join(" ");
   }
 
   busesOf(subject: Subject): number[] {

@@ -1,10 +1,15 @@
 import * as selection from "d3-selection";
 import { zoom, zoomIdentity } from "d3-zoom";
 import { type MouseEvent, useEffect, useLayoutEffect, useMemo, useRef, useState } from "react";
+import { Status, statusOf } from "../data/feed";
 import type { Picture, Subject } from "../data/grid";
+import { counted } from "../data/words";
 import { colouringOf, type Mode, type Ramp } from "./colouring";
 import { type Callout, Painter } from "./paint";
 import { type Camera, Projection, zoomMax } from "./projection";
+
+/** With more of the grid than this out of any station's sight, dark buses would fill the map. */
+const backboneFromShare = 0.2;
 
 /** What the operator is looking at. A new object moves the camera there, if `closeUp` is set. */
 export interface Attention {
@@ -25,14 +30,22 @@ export function GridMap({ picture, mode, camera, callouts = [], attention, atten
   const canvas = useRef<HTMLCanvasElement>(null);
   const [hover, setHover] = useState<{ subject: Subject; left: number; top: number }>();
   const { grid } = picture;
+  const uncovered = grid.buses.number.length - (grid.tables.covered_buses ?? grid.buses.number.length);
+  const [choice, setChoice] = useState<boolean>();
+  const isBackbone = choice ?? uncovered > backboneFromShare * grid.buses.number.length;
   const scene = useMemo(
-    () => ({
-      picture,
-      colouring: colouringOf(picture, mode),
-      callouts,
-      marked: attention.subjects.flatMap((one) => grid.busesOf(one)),
-    }),
-    [picture, mode, attention], // New callouts wait for the next picture, which saves a painting.
+    () => {
+      const marked = attention.subjects.flatMap((one) => grid.busesOf(one));
+      const wanted = new Set([marked, ...callouts.map(({ buses }) => buses)].flat());
+      // A bus that the stations should show stays on the map when it goes dark.
+      const isHidden = (bus: number) =>
+        isBackbone &&
+        !grid.buses.covered[bus] &&
+        !wanted.has(bus) &&
+        statusOf(picture.estimate.buses.status[bus]) === Status.unobservable;
+      return { picture, colouring: colouringOf(picture, mode), callouts, marked, isHidden };
+    },
+    [picture, mode, attention, isBackbone], // New callouts wait for the next picture, which saves a painting.
   );
   const latest = useRef(scene);
   const repaint = useRef(() => {});
@@ -42,6 +55,7 @@ export function GridMap({ picture, mode, camera, callouts = [], attention, atten
       canvas.current!.clientWidth,
       canvas.current!.clientHeight,
       transform,
+      latest.current.isHidden,
     );
 
   useLayoutEffect(() => {
@@ -115,6 +129,11 @@ export function GridMap({ picture, mode, camera, callouts = [], attention, atten
         </div>
       )}
       <Legend ramp={scene.colouring.ramp} />
+      {uncovered > 0 && (
+        <button className="backbone" aria-pressed={isBackbone} onClick={() => setChoice(!isBackbone)}>
+          {isBackbone ? "Show" : "Hide"} {counted(uncovered, "bus", "buses")} that no station covers
+        </button>
+      )}
       <button className="whole" onClick={() => camera.move(zoomIdentity)}>
         Whole grid
       </button>

@@ -270,7 +270,7 @@ export class Painter {
     pen.lineWidth = 3;
     const placed: Box[] = [];
     for (const bus of [...marked.filter((row) => view.shows(row)), ...worstFirst]) {
-      const text = `${picture.grid.buses.number[bus]}`;
+      const text = picture.grid.label(picture.grid.buses.number[bus]);
       const [x, y] = [view.x[bus] + 10, view.y[bus] + 4];
       const box = { left: x, top: y, width: pen.measureText(text).width + 3, height: labelHeightPx };
       if (placed.some((other) => overlap(box, other))) continue;

@@ -48,6 +48,7 @@ export class Projection {
     readonly width: number,
     readonly height: number,
     transform: ZoomTransform,
+    private readonly isHidden: (bus: number) => boolean = () => false,
   ) {
     const layout = layoutOf(grid);
     const scale = transform.k * fit(grid, width, height);
@@ -61,6 +62,8 @@ export class Projection {
     const { x, y } = this;
     const margin = 40;
     return (
+      !this.isHidden(one) &&
+      !this.isHidden(other) &&
       Math.max(x[one], x[other]) > -margin &&
       Math.min(x[one], x[other]) < this.width + margin &&
       Math.max(y[one], y[other]) > -margin &&
@@ -82,10 +85,13 @@ export class Projection {
 
   subjectAt(pointX: number, pointY: number): Subject | undefined {
     const { x, y, grid } = this;
-    const bus = nearest(x.length, busReachPx, (row) => Math.hypot(x[row] - pointX, y[row] - pointY));
+    const bus = nearest(x.length, busReachPx, (row) =>
+      this.isHidden(row) ? Infinity : Math.hypot(x[row] - pointX, y[row] - pointY),
+    );
     if (bus >= 0) return grid.bus(bus);
     const branch = nearest(grid.branches.from.length, lineReachPx, (row) => {
       const [from, to] = [grid.branches.from[row], grid.branches.to[row]];
+      if (this.isHidden(from) || this.isHidden(to)) return Infinity;
       const [alongX, alongY, offX, offY] = [
         x[to] - x[from],
         y[to] - y[from],

@@ -1,6 +1,8 @@
 import { type FormEvent, useContext, useState, useSyncExternalStore } from "react";
+import type { Names } from "../data/answers";
 import { angleBetween } from "../data/derived";
 import { type Frequency, Status } from "../data/feed";
+import { gateways } from "../data/gateways";
 import type { Picture } from "../data/grid";
 import { amount, counted } from "../data/words";
 import { Navigation, StatusBadge } from "./common";
@@ -61,7 +63,7 @@ export function Frequencies({ picture: { grid, estimate } }: { picture: Picture 
                       })
                     }
                   >
-                    Area {area} island at bus {buses[0]}
+                    Area {area} island at bus {grid.label(buses[0])}
                   </button>
                 ) : (
                   `Area ${area}${buses ? " rest" : ""}`
@@ -103,11 +105,21 @@ export function AnglePairs({ picture }: { picture: Picture }) {
   const pairs: number[][] = JSON.parse(useSyncExternalStore(watchStorage, storedPairs));
   const [text, setText] = useState("");
   const [failure, setFailure] = useState("");
-  const add = (event: FormEvent) => {
+  const add = async (event: FormEvent) => {
     event.preventDefault();
-    const pair = /^[^\d.-]*(\d+)[^\d.]+(\d+)\s*$/.exec(text)?.slice(1).map(Number) ?? [];
+    let pair =
+      /^\s*(?:bus(?:es)?\s*)?(\d+)(?:[\s,;/-]|and|to|less|bus)+(\d+)\s*$/i.exec(text)?.slice(1).map(Number) ??
+      [];
+    try {
+      if (pair.length === 0 && text.split(",").length === 2)
+        pair = (await gateways.get<Names>("names", { buses: text }, new AbortController().signal)).buses.map(
+          ({ bus }) => bus,
+        );
+    } catch (error) {
+      return setFailure(`That isn't a pair: ${(error as Error).message}.`);
+    }
     const unknown = pair.find((key) => picture.grid.rowOf({ kind: "bus", key }) === undefined);
-    if (pair.length !== 2) return setFailure("Give two bus numbers.");
+    if (pair.length !== 2) return setFailure("Give two bus numbers, or two names with a comma between them.");
     if (pair[0] === pair[1]) return setFailure("Give two different buses.");
     if (unknown !== undefined) return setFailure(`The model has no bus ${unknown}.`);
     editPairs(pair, [pair]);
@@ -123,7 +135,7 @@ export function AnglePairs({ picture }: { picture: Picture }) {
             const { degrees, status, apart } = angleBetween(picture, pair[0], pair[1]);
             return (
               <tr key={position}>
-                <td>{pair.join(" less ")}</td>
+                <td>{pair.map((bus) => picture.grid.label(bus)).join(" less ")}</td>
                 <td className="number">{amount(degrees, 2, "°")}</td>
                 <td>{apart ? <b className="warning">grid split</b> : <StatusBadge status={status} />}</td>
                 <td>
@@ -137,7 +149,12 @@ export function AnglePairs({ picture }: { picture: Picture }) {
         </tbody>
       </table>
       <form className="actions" onSubmit={add}>
-        <input placeholder="Two bus numbers" value={text} onChange={(event) => setText(event.target.value)} />
+        <input
+          placeholder="Two bus numbers"
+          title="Or two names, with a comma between them"
+          value={text}
+          onChange={(event) => setText(event.target.value)}
+        />
         <button>Add</button>
       </form>
       {failure && <p className="warning">{failure}</p>}

@@ -1,4 +1,4 @@
-import { useContext, useMemo, useState } from "react";
+import { type KeyboardEvent, useContext, useMemo, useState } from "react";
 import type { Grid, Subject } from "../data/grid";
 import { Navigation } from "./common";
 
@@ -10,17 +10,14 @@ function indexOf(grid: Grid) {
     ...grid.stations.id.map((_, row) => grid.station(row)),
     ...grid.branchNames.map((_, row) => grid.line(row)),
   ];
-  return subjects.map((subject) => {
-    const turned = subject.kind === "line" ? subject.key.replace(/^(\d+)-(\d+)/, " $2-$1") : "";
-    return { subject, title: (grid.title(subject) + turned).toLowerCase() };
-  });
+  return subjects.map((subject) => ({ subject, title: grid.aliases(subject).toLowerCase() }));
 }
 
 /** Titles with every word of the query in them; those with an exact number or name first. */
 function find(index: ReturnType<typeof indexOf>, query: string): Subject[] {
   const words = query.toLowerCase().trim().split(/\s+/);
   const matches = index.filter(({ title }) => words.every((word) => title.includes(word)));
-  const exact = matches.filter(({ title }) => words.every((word) => title.split(/[ /]/).includes(word)));
+  const exact = matches.filter(({ title }) => words.every((word) => title.split(/[ /,]/).includes(word)));
   return [...new Set([...exact, ...matches])].map(({ subject }) => subject);
 }
 
@@ -30,9 +27,23 @@ export function Search({ grid }: { grid: Grid }) {
   const searching = query.trim() !== "";
   const index = useMemo(() => (searching ? indexOf(grid) : []), [grid, searching]);
   const matches = useMemo(() => find(index, query), [index, query]);
+  const [place, setPlace] = useState(0);
+  const ask = (next: string) => {
+    setQuery(next);
+    setPlace(0);
+  };
   const choose = (subject: Subject) => {
     attend({ subjects: [subject], closeUp: true });
-    setQuery("");
+    ask("");
+  };
+  const onKey = (event: KeyboardEvent) => {
+    const shown = Math.min(matches.length, matchesMax);
+    const step = { ArrowDown: 1, ArrowUp: shown - 1 }[event.key];
+    if (!searching || shown === 0) return;
+    if (event.key === "Enter") choose(matches[place % shown]);
+    if (step === undefined) return;
+    event.preventDefault();
+    setPlace((place + step) % shown);
   };
   return (
     <div className="search">
@@ -41,13 +52,17 @@ export function Search({ grid }: { grid: Grid }) {
         placeholder="Find a bus, line or station"
         aria-label="Find a bus, line or station"
         value={query}
-        onChange={(event) => setQuery(event.target.value)}
-        onKeyDown={(event) => event.key === "Enter" && matches.length > 0 && choose(matches[0])}
+        onChange={(event) => ask(event.target.value)}
+        onKeyDown={onKey}
       />
       {searching && (
         <div className="matches">
-          {matches.slice(0, matchesMax).map((subject) => (
-            <button key={subject.kind + subject.key} onClick={() => choose(subject)}>
+          {matches.slice(0, matchesMax).map((subject, row) => (
+            <button
+              key={subject.kind + subject.key}
+              aria-current={row === place}
+              onClick={() => choose(subject)}
+            >
               {grid.title(subject)}
             </button>
           ))}

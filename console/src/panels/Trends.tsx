@@ -67,7 +67,7 @@ function busQuantities({ picture, row }: Props): Quantities {
   const neighbour = buses.number[neighbourRow];
   const crossesCells = picture.grid.cellOf(row) !== picture.grid.cellOf(neighbourRow);
   return {
-    titles: ["Voltage, pu", `Angle less that of bus ${neighbour}, degrees`],
+    titles: ["Voltage, pu", `Angle less that of bus ${picture.grid.label(neighbour)}, degrees`],
     parameters: { buses: bus, angles: `${neighbour},${bus}` },
     archived: (record, earlier) => {
       if (isOneCellsCorrection(record) && record.buses.length === 0) return earlier;

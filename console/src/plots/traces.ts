@@ -45,9 +45,9 @@ export function partsOf(signal: Signal): [id: number, channel: string | undefine
   return [Number(id), rest.length > 0 ? rest.join("/") : undefined];
 }
 
-export function titleOf(signal: Signal) {
+export function titleOf(signal: Signal, grid?: Grid) {
   const [id, channel] = partsOf(signal);
-  if (channel === undefined) return `Bus ${id}, estimated`;
+  if (channel === undefined) return `Bus ${grid?.label(id) ?? id}, estimated`;
   return `Station ${id}, ${channel === "FREQ" ? "frequency" : channel}`;
 }
 

@@ -1,4 +1,5 @@
 import type { SubstationNode, TopologyPoint } from "../data/answers";
+import { madeUpNumberLeast } from "../data/grid";
 import { type Drop, layOut } from "./layout";
 
 const [columnWidth, rowHeight, margin] = [132, 56, 32];
@@ -27,7 +28,8 @@ export function Diagram({ nodes, points }: { nodes: SubstationNode[]; points: To
               {buses.map((bus) => (
                 <span key={bus} style={{ color: colourOfBus(bus) }}>
                   {" "}
-                  ■ bus {bus}
+                  ■ bus{" "}
+                  {bus < madeUpNumberLeast ? bus : (nodes.find(({ number }) => number === bus)?.name ?? bus)}
                 </span>
               ))}
             </figcaption>

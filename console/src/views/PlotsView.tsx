@@ -210,7 +210,7 @@ export const PlotsView = memo(function PlotsView(props: {
           {signals.map((signal) => (
             <li key={signal} style={{ borderColor: colourOf(signal) }}>
               <h3>
-                <span style={{ color: colourOf(signal) }}>{titleOf(signal)}</span>
+                <span style={{ color: colourOf(signal) }}>{titleOf(signal, grid)}</span>
                 <button className="link" onClick={() => toggle(signal)}>
                   Remove
                 </button>

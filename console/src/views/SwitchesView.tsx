@@ -2,6 +2,7 @@ import { memo } from "react";
 import { amendAddress, goTo } from "../data/address";
 import type { Topology } from "../data/answers";
 import { gateways } from "../data/gateways";
+import { madeUpNumberLeast } from "../data/grid";
 import { useAnswer } from "../data/useAnswer";
 import { counted } from "../data/words";
 import { Diagram, stateOf } from "../switches/Diagram";
@@ -76,7 +77,11 @@ export const SwitchesView = memo(function SwitchesView(props: {
         <ul className="findings">
           {disagreements.slice(0, rowsMax).map((one, place) => (
             <li key={place} className="flagged">
-              {one.kind !== "bus" && one.kind} {one.name} <SubstationLink name={one.substation} />
+              {one.kind !== "bus" && one.kind}{" "}
+              {Number(/\d+$/.exec(one.name)) >= madeUpNumberLeast && one.bus_name
+                ? `bus ${one.bus_name}`
+                : one.name}{" "}
+              <SubstationLink name={one.substation} />
               <p>
                 Reported: {one.reported}. Readings:{" "}
                 {one.readings === "model mismatch" ? "they don't fit that" : one.readings}.

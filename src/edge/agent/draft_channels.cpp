@@ -30,19 +30,19 @@ class Drafter {
     for (std::size_t i = 0; i < channels_.size(); ++i) {
       const Component component = channels_[i].component;
       if (component == Component::positive || (component == Component::unknown && !is_taken(i)))
-        rows.push_back({names_[i], channels_[i].is_current});
+        rows.push_back({names_[i], channels_[i].is_current, values_[i]});
       const auto set = std::ranges::find(sets_, i, [](const Phases& phases) { return phases[0]; });
       if (set == sets_.end()) {
         // A device of one phase has nothing nearer.
         if (component == Component::phase_a && !sends_positive(i))
-          rows.push_back({names_[i], channels_[i].is_current});
+          rows.push_back({names_[i], channels_[i].is_current, values_[i]});
         continue;
       }
       const Phases phases = reversed ? Phases{i, (*set)[2], (*set)[1]} : *set;
       if (sends_itself(phases)) continue;
       rows.push_back({fmt::format("{1}{0}{2}{0}{3}", frames::phase_separator, names_[phases[0]],
                                   names_[phases[1]], names_[phases[2]]),
-                      channels_[i].is_current});
+                      channels_[i].is_current, sequence_of(phases)});
     }
     return rows;
   }

@@ -7,8 +7,11 @@ namespace meridian::agent {
 struct DraftChannel {
   std::string name;
   bool is_current = false;
+  Complex value{};  // Volts or amperes, at one moment.
 
-  bool operator==(const DraftChannel&) const = default;
+  bool operator==(const DraftChannel& other) const {
+    return name == other.name && is_current == other.is_current;
+  }
 };
 
 // The channels that give a device's positive sequence, which is what the estimate is of: its own phasors of

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "agent/channel_places.hpp"
 #include "agent/draft_channels.hpp"
 #include "devices/reader.hpp"
 #include "devices/socket_network.hpp"
@@ -170,12 +171,17 @@ std::string describe(const PublisherProbe& result) {
   return result.trouble.empty() ? text : fmt::format("{}\nTrouble: {}\n", text, result.trouble);
 }
 
-DraftTables draft_tables(std::span<const ProbeResult> results) {
+DraftTables draft_tables(std::span<const ProbeResult> results, const grid::Network* network) {
   DraftTables drafts;
   tables::CsvWriter stations(tables::CsvWriter::append_to(drafts.stations),
                              {"station", "name", "address", "rate"});
-  tables::CsvWriter channels(tables::CsvWriter::append_to(drafts.channels),
-                             {"station", "channel", "kind", "bus", "to_bus", "circuit"});
+  std::vector<std::string_view> columns{"station", "channel", "kind", "bus", "to_bus", "circuit"};
+  std::optional<ChannelPlacer> placer;
+  if (network != nullptr) {
+    placer.emplace(*network);
+    columns.insert(columns.end(), {"equipment", "end", "proposed", "doubt"});
+  }
+  tables::CsvWriter channels(tables::CsvWriter::append_to(drafts.channels), columns);
   for (const ProbeResult& result : results) {
     const int rate = result.configuration.data_rate;
     for (std::size_t i = 0; i < result.idle.size(); ++i) {
@@ -186,8 +192,17 @@ DraftTables draft_tables(std::span<const ProbeResult> results) {
       stations.row(pmu.id, printable(pmu.name),
                    names_a_device ? result.address : fmt::format("{}&pmu={}", result.address, pmu.id),
                    rate > 0 ? std::to_string(rate) : "");
-      for (const DraftChannel& channel : draft_channels(pmu, result.latest.pmus[i]))
-        channels.row(pmu.id, channel.name, channel.is_current ? "I" : "V", "", "", "");
+      const std::vector<DraftChannel> rows = draft_channels(pmu, result.latest.pmus[i]);
+      const std::vector<ChannelPlace> places =
+          placer ? placer->place(pmu.name, rows) : std::vector<ChannelPlace>(rows.size());
+      for (std::size_t row = 0; row < rows.size(); ++row) {
+        const ChannelPlace& place = places[row];
+        const auto write_with = [&](const auto&... more) {
+          channels.row(pmu.id, rows[row].name, rows[row].is_current ? "I" : "V", place.bus, place.to_bus,
+                       place.circuit, more...);
+        };
+        placer ? write_with(place.equipment, place.end, place.caption, place.doubt) : write_with();
+      }
     }
   }
   stations.finish();

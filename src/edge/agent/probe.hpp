@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "c37118/data.hpp"
+#include "grid/network.hpp"
 
 namespace meridian::agent {
 
@@ -39,8 +40,9 @@ std::string describe(const ProbeResult& result);
 std::string describe(const PublisherProbe& result);
 
 struct DraftTables {
-  std::string stations, channels;  // CSV. The buses are left for the engineer to fill in.
+  std::string stations, channels;  // CSV.
 };
-DraftTables draft_tables(std::span<const ProbeResult> results);
+// With no network, the channels' places are left for the engineer to fill in.
+DraftTables draft_tables(std::span<const ProbeResult> results, const grid::Network* network = nullptr);
 
 }  // namespace meridian::agent

@@ -156,7 +156,7 @@ logbook::Entry entry_of(const Event& event) {
           event.ended && !event.caveats.is_provisional,
           event.updated,
           event.evidence == analytics::Evidence::confirmed,
-          text_of(event, event.progress, event.addenda, event.caveats)};
+          text_of(event, event.progress, event.addenda, event.caveats, event.names)};
 }
 
 std::optional<Event> event_in(const logbook::Entry& entry) {
@@ -168,6 +168,7 @@ std::optional<Event> event_in(const logbook::Entry& entry) {
     if (!reader.done()) reader(event.progress);
     if (!reader.done()) reader(event.addenda);
     if (!reader.done()) reader(event.caveats);
+    if (!reader.done()) reader(event.names);
     return is_understood(event) ? std::optional(std::move(event)) : std::nullopt;
   } catch (const Malformed&) {
     return std::nullopt;

@@ -47,6 +47,8 @@ json describe(const Event& event, const site::Site& site) {
   if (caveats.is_withdrawn) record["withdrawn"] = true;
   if (event.bus) record["bus"] = *event.bus;
   if (!event.branch.empty()) record["branch"] = event.branch;
+  if (!event.names.bus.empty()) record["bus_name"] = event.names.bus;
+  if (!event.names.branch.empty()) record["branch_name"] = event.names.branch;
   if (!event.limit.empty()) record["limit"] = event.limit;
   for (const auto& [name, value, places] : {std::tuple("mw", event.mw, 1),
                                             {"mw_error", event.addenda.mw_error, 1},
@@ -79,12 +81,19 @@ json describe(const Found& found, const site::Site& site) {
   for (const logbook::Span& gap : found.unwatched)
     answer["unwatched"].push_back({{"from", format_time(gap.from)}, {"to", format_time(gap.until)}});
   for (const auto& [span, spot] : found.blind_spots) {
-    json record{{"from", format_time(span.from)}, {"buses", spot.buses}, {"text", describe(spot)}};
+    json record{
+        {"from", format_time(span.from)}, {"buses", spot.buses}, {"text", describe(spot, span.from, site)}};
     if (span.until != Instant::max()) record["to"] = format_time(span.until);
     for (const analytics::Kind kind : spot.kinds) record["kinds"].push_back(to_string(kind));
     answer["blind_spots"].push_back(std::move(record));
   }
   return answer;
+}
+
+std::string describe(const analytics::BlindSpot& spot, Instant from, const site::Site& site) {
+  // An older model may have to be built, and a span can have thousands of these.
+  const auto at_hand = site.models.from(site.slot_at(from));
+  return describe(spot, at_hand.front().model->network);
 }
 
 std::string to_line(const Event& event, const site::Site& site, bool as_json) {

@@ -14,6 +14,7 @@ site::ChangePtr acknowledgement_in(const site::Site& site, const Event& event); 
 // `site` has the acknowledgements.
 nlohmann::json describe(const Event& event, const site::Site& site);
 nlohmann::json describe(const Found& found, const site::Site& site);
+std::string describe(const analytics::BlindSpot& spot, Instant from, const site::Site& site);
 
 // One line, which is safe to print whatever a limit is named.
 std::string to_line(const Event& event, const site::Site& site, bool as_json);

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/true_taps.hpp"
+#include "grid/finder.hpp"
 
 namespace meridian::client {
 namespace {
@@ -29,13 +30,22 @@ const char* key_of(estimation::Subject subject) {
   }
 }
 
-Json describe(const wire::NamedFinding& finding) {
+std::string name_of(const wire::NamedFinding& finding, const ModelNames& names) {
+  if (finding.station != 0) return std::string(names.station(finding.station));
+  if (finding.subject == estimation::Subject::branch) return names.branch(finding.name);
+  if (finding.subject != estimation::Subject::zero_injection) return "";
+  const auto number = grid::as_number(finding.name.substr(finding.name.find_last_not_of("0123456789") + 1));
+  return std::string(number ? names.bus(*number) : "");
+}
+
+Json describe(const wire::NamedFinding& finding, const ModelNames& names) {
   Json entry;
   if (finding.station != 0) entry["station"] = finding.station;
   if (!finding.name.empty()) entry[key_of(finding.subject)] = finding.name;
   if (finding.cell != 0) entry["cell"] = finding.cell;
   entry["verdict"] = to_string(finding.verdict);
   entry["reason"] = to_string(finding.reason);
+  if (const std::string name = name_of(finding, names); !name.empty()) entry["name"] = name;
   return entry;
 }
 
@@ -88,9 +98,19 @@ void append_taps(const Estimate& estimate, fmt::memory_buffer& text) {
   }
 }
 
-// Buses are most of the text and hold none of a user's, so they are written directly: a JSON tree of
+void append_name(std::string_view name, fmt::memory_buffer& text) {
+  if (name.empty()) return;
+  const auto is_plain = [](char letter) {
+    return letter >= ' ' && letter <= '~' && letter != '"' && letter != '\\';
+  };
+  std::ranges::all_of(name, is_plain)
+      ? fmt::format_to(fmt::appender(text), FMT_COMPILE(R"(,"name":"{}")"), name)
+      : fmt::format_to(fmt::appender(text), FMT_COMPILE(R"(,"name":{})"), dump(name));
+}
+
+// Buses are most of the text, so they are written directly: a JSON tree of
 // 11,000 objects can't be built 60 times a second.
-void append_buses(const Estimate& estimate, fmt::memory_buffer& text) {
+void append_buses(const Estimate& estimate, const ModelNames& names, fmt::memory_buffer& text) {
   const auto out = fmt::appender(text);
   const wire::BusColumns& buses = estimate.buses;
   for (std::size_t row = 0; row < buses.size(); ++row) {
@@ -111,6 +131,7 @@ void append_buses(const Estimate& estimate, fmt::memory_buffer& text) {
     if (const float bound = buses.loose_bound_at(row); std::isfinite(bound)) {
       fmt::format_to(out, FMT_COMPILE(R"(,"loose_bound":{})"), bound);
     }
+    append_name(names.bus((*estimate.bus_numbers)[row]), text);
     text.append(
         std::string_view((buses.status[row] & wire::BusColumns::dead_bit) != 0 ? R"(,"dead":true})" : "}"));
   }
@@ -118,7 +139,7 @@ void append_buses(const Estimate& estimate, fmt::memory_buffer& text) {
 
 }  // namespace
 
-std::string to_json(const Estimate& estimate) {
+std::string to_json(const Estimate& estimate, const ModelNames& names) {
   Json head{{"type", "estimate"},
             {"time", format_time(estimate.time)},
             {"version", estimate.version},
@@ -142,13 +163,14 @@ std::string to_json(const Estimate& estimate) {
   }
   if (!estimate.switched.sections.empty()) head["sections"] = describe(estimate.switched.sections);
   Json& measurements = head["measurements"] = Json::array();
-  for (const wire::NamedFinding& finding : estimate.findings) measurements.push_back(describe(finding));
+  for (const wire::NamedFinding& finding : estimate.findings)
+    measurements.push_back(describe(finding, names));
 
   const std::string start = dump(head);
   fmt::memory_buffer text;
   text.append(std::string_view(start).substr(0, start.size() - 1));
   text.append(std::string_view(R"(,"buses":[)"));
-  append_buses(estimate, text);
+  append_buses(estimate, names, text);
   if (!estimate.taps.settings.empty()) text.append(std::string_view(R"(],"taps":[)"));
   append_taps(estimate, text);
   text.append(std::string_view("]}"));

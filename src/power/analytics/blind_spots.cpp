@@ -84,7 +84,7 @@ void widen(std::vector<BlindSpot>& spots, std::span<const BlindSpot> more) {
   }
 }
 
-std::string describe(const BlindSpot& spot) {
+std::string describe(const BlindSpot& spot, const grid::Network& network) {
   constexpr std::size_t named_max = 8;
   std::vector<std::string_view> names;
   names.reserve(spot.kinds.size());
@@ -93,9 +93,12 @@ std::string describe(const BlindSpot& spot) {
                     : kind == Kind::island ? "island with an unmetered border"
                                            : to_string(kind));
   const std::span buses(spot.buses);
+  const grid::Captions captions(network);
+  std::vector<std::string> named;
+  for (const BusNumber bus : buses.first(std::min(buses.size(), named_max)))
+    named.push_back(captions.bus(bus));
   const std::string place =
-      fmt::format("{} {}{}", buses.size() == 1 ? "bus" : "buses",
-                  fmt::join(buses.first(std::min(buses.size(), named_max)), ", "),
+      fmt::format("{} {}{}", buses.size() == 1 ? "bus" : "buses", fmt::join(named, ", "),
                   buses.size() > named_max ? fmt::format(" and {} more", buses.size() - named_max) : "");
   if (spot.is_dark())
     return fmt::format(

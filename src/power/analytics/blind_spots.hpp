@@ -24,6 +24,6 @@ std::vector<BlindSpot> find_blind_spots(const History& history);
 // Adds to `spots` whatever it lacks of `more`.
 void widen(std::vector<BlindSpot>& spots, std::span<const BlindSpot> more);
 
-std::string describe(const BlindSpot& spot);
+std::string describe(const BlindSpot& spot, const grid::Network& network);
 
 }  // namespace meridian::analytics

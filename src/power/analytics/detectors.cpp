@@ -195,7 +195,8 @@ std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, Cel
   parts.added = time;
   const bool is_new = time > parts.last;
   if (is_new) parts.note_time(time);
-  Bulletin bulletin(parts.last, parts.gap);
+  Bulletin bulletin(parts.last, parts.gap,
+                    {parts.equipment, parts.equipment ? &parts.equipment->captions : nullptr});
   if (is_new && std::exchange(parts.table_fitted_to, model->hash) != model->hash) {
     parts.table.find_names_in(model->network);
     fit_watches(parts.limits, parts.table, time, bulletin);

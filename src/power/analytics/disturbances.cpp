@@ -263,7 +263,7 @@ void DisturbanceDetector::judge(const History& history, Waiting& waiting) {
   });
 }
 
-Event DisturbanceDetector::event_of(const Waiting& waiting) {
+Event DisturbanceDetector::event_of(const grid::Captions& captions, const Waiting& waiting) {
   const MeterStep largest = std::ranges::max(waiting.steps, {}, &MeterStep::mw);
   Event event{.kind = Kind::disturbance,
               .began = largest.time,
@@ -279,9 +279,9 @@ Event DisturbanceDetector::event_of(const Waiting& waiting) {
   }
   event.buses.assign(ends.begin(), ends.end());
   const std::size_t more = waiting.steps.size() - 1;
-  event.text =
-      fmt::format("The flow on branch {} stepped by {:.0f} MW{}. The readings don't show why.", event.branch,
-                  event.mw, more > 0 ? fmt::format(", and {} more by less", more) : "");
+  event.text = fmt::format("The flow on branch {} stepped by {:.0f} MW{}. The readings don't show why.",
+                           captions.branch(event.branch), event.mw,
+                           more > 0 ? fmt::format(", and {} more by less", more) : "");
   return event;
 }
 
@@ -295,7 +295,8 @@ void DisturbanceDetector::tell_unnamed(const History& history,
     judge(history, waiting);
     if (waiting.steps.empty() || (may_get_a_name(waiting.began) && now.first - waiting.began < named_within))
       continue;
-    tell(event_of(waiting), bulletin);
+    const grid::Captions& captions = history.equipment().captions;
+    tell(captions, event_of(captions, waiting), bulletin);
     waiting.steps.clear();
   }
   std::erase_if(waiting_, [](const Waiting& one) { return one.steps.empty(); });
@@ -309,7 +310,7 @@ void DisturbanceDetector::tell_unnamed(const History& history,
 }
 
 // Steps that follow each other at one place share an event, so that no furnace or forger floods the logbook.
-void DisturbanceDetector::tell(Event step, Bulletin& bulletin) {
+void DisturbanceDetector::tell(const grid::Captions& captions, Event step, Bulletin& bulletin) {
   const auto known = std::ranges::find_if(told_, [&](const Told& one) {
     return std::ranges::find_first_of(one.event.buses, step.buses) != one.event.buses.end();
   });
@@ -326,7 +327,7 @@ void DisturbanceDetector::tell(Event step, Bulletin& bulletin) {
   if (event.evidence != Evidence::confirmed) event.evidence = step.evidence;
   event.text =
       fmt::format("Flows stepped {} times, at most by {:.0f} MW on branch {}. The readings don't show why.",
-                  ++known->steps, event.mw, event.branch);
+                  ++known->steps, event.mw, captions.branch(event.branch));
   bulletin.tell(event);
 }
 

@@ -63,8 +63,8 @@ class DisturbanceDetector {
   void add(MeterStep step);
   void note_switchings(const History& history, Instant time);
   void judge(const History& history, Waiting& waiting);
-  static Event event_of(const Waiting& waiting);
-  void tell(Event step, Bulletin& bulletin);
+  static Event event_of(const grid::Captions& captions, const Waiting& waiting);
+  void tell(const grid::Captions& captions, Event step, Bulletin& bulletin);
 
   std::map<std::string, Lapse> lapses_;  // By branch.
   std::vector<Waiting> waiting_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "analytics/event.hpp"
+#include "grid/captions.hpp"
 #include "grid/model.hpp"
 #include "grid/topology.hpp"
 
@@ -32,6 +33,7 @@ struct Equipment {
   grid::ModelPtr model;
   const grid::Network& network;
   grid::Topology topology;
+  grid::Captions captions{network};
   std::vector<double> capacity_pu;  // By bus: of its generators, in service or not.
   std::vector<bool> has_generator;
   std::vector<bool> has_meter;  // By branch.

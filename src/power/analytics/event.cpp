@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "grid/captions.hpp"
+
 namespace meridian::analytics {
 namespace {
 
@@ -52,6 +54,10 @@ void Bulletin::tell(Event& event) {
       event.caveats.began_earliest = std::min(event.caveats.began_earliest.value_or(gap_.from), gap_.from);
   }
   event.updated = now_;
+  // An event that has ended keeps its names, as a new model may be what ends it.
+  if (captions_ && (!event.ended || event.raised == now_))
+    event.names = {std::string(event.bus ? captions_->bus_name(*event.bus) : ""),
+                   captions_->branch_name(event.branch)};
   events_.push_back(event);
 }
 

@@ -1,10 +1,15 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/codec.hpp"
 #include "base/units.hpp"
+
+namespace meridian::grid {
+class Captions;
+}
 
 namespace meridian::analytics {
 
@@ -86,7 +91,7 @@ struct Event {
   MERIDIAN_FIELDS(id, kind, began, raised, updated, ended, severity, evidence, input, bus, branch, limit, mw,
                   hz, damping, value, buses, sources, shape, text, is_duplicate, other_ids, held_trips)
 
-  // These three are stored after the rest, in this order. An earlier release's events may lack them.
+  // These four are stored after the rest, in this order. An earlier release's events may lack them.
   struct Progress {
     std::vector<BusNumber> back;  // Those of `buses` that no longer keep it open. Ascending.
     std::uint64_t unused = 0;
@@ -113,6 +118,12 @@ struct Event {
     bool is_withdrawn = false;        // It was provisional, and the saved run didn't tell it.
     MERIDIAN_FIELDS(began_earliest, ended_earliest, rejoined, is_provisional, is_withdrawn)
   } caveats;
+
+  // Of `bus` and `branch`, in the model of its time.
+  struct Names {
+    std::string bus, branch;
+    MERIDIAN_FIELDS(bus, branch)
+  } names;
 };
 
 constexpr double one_oscillation_within_hz = 0.03;
@@ -127,7 +138,8 @@ struct Gap {
 // What the detectors have to tell after one estimate: new events, and new versions of earlier ones.
 class Bulletin {
  public:
-  Bulletin(Instant now, Gap gap) : now_(now), gap_(gap) {}
+  Bulletin(Instant now, Gap gap, std::shared_ptr<const grid::Captions> captions = nullptr)
+      : now_(now), gap_(gap), captions_(std::move(captions)) {}
 
   // The first time, this gives the event its id.
   void tell(Event& event);
@@ -141,6 +153,7 @@ class Bulletin {
  private:
   Instant now_;
   Gap gap_;
+  std::shared_ptr<const grid::Captions> captions_;
   std::vector<Event> events_;
 };
 

@@ -10,11 +10,12 @@ std::string event_table(std::vector<Event> events) {
   using tables::Fixed;
   std::ranges::sort(events, {}, [](const Event& event) { return std::tie(event.began, event.id); });
   std::string text;
-  tables::CsvWriter table(
-      tables::CsvWriter::append_to(text),
-      {"time",   "raised",   "kind",          "bus",           "branch", "mw",    "hz",    "damping",
-       "status", "ended",    "severity",      "limit",         "value",  "input", "buses", "id",
-       "text",   "mw_error", "time_earliest", "ended_earliest"});
+  tables::CsvWriter table(tables::CsvWriter::append_to(text),
+                          {"time",     "raised",     "kind",     "bus",           "branch",
+                           "mw",       "hz",         "damping",  "status",        "ended",
+                           "severity", "limit",      "value",    "input",         "buses",
+                           "id",       "text",       "mw_error", "time_earliest", "ended_earliest",
+                           "bus_name", "branch_name"});
   const auto text_of = [](std::optional<Instant> time) { return time ? format_time(*time) : ""; };
   for (const Event& event : events) {
     std::vector<BusNumber> buses = event.kind == Kind::oscillation ? std::vector<BusNumber>{} : event.buses;
@@ -24,7 +25,7 @@ std::string event_table(std::vector<Event> events) {
               to_string(event.evidence), text_of(event.ended), to_string(event.severity), event.limit,
               Fixed{event.value, 4}, to_string(event.input), fmt::format("{}", fmt::join(buses, " ")),
               event.id, event.text, Fixed{event.addenda.mw_error, 1}, text_of(event.caveats.began_earliest),
-              text_of(event.caveats.ended_earliest));
+              text_of(event.caveats.ended_earliest), event.names.bus, event.names.branch);
   }
   table.finish();
   return text;

@@ -114,9 +114,10 @@ void FaultDetector::on_tick(const History& history, Bulletin& bulletin) {
         .value = dip.least_pu,
         .buses = equipment.numbers_of(felt),
         .text = fmt::format(
-            "A short circuit at or near bus {} pulled {} down to {:.2f} pu{}.", equipment.number_of(faulted),
-            faulted == equipment.host_of(dip.bus) ? "it" : fmt::format("bus {}", number), dip.least_pu,
-            dip.recovery != nullptr ? "" : ", and wasn't seen to clear in half a second")});
+            "A short circuit at or near bus {} pulled {} down to {:.2f} pu{}.",
+            equipment.captions.bus(equipment.number_of(faulted)),
+            faulted == equipment.host_of(dip.bus) ? "it" : "bus " + equipment.captions.bus(number),
+            dip.least_pu, dip.recovery != nullptr ? "" : ", and wasn't seen to clear in half a second")});
     bulletin.tell(event);
   }
 }

@@ -312,13 +312,17 @@ void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
     event.buses = std::move(found.buses);
     event.hz = found.hz;
     if (event.evidence != Evidence::confirmed) event.evidence = found.evidence;
+    const grid::Captions& captions = history.equipment().captions;
     event.text = fmt::format("{} buses around bus {} are an island, at {:.2f} Hz.", event.buses.size(),
-                             *event.bus, event.hz);
+                             captions.bus(*event.bus), event.hz);
     if (const std::span border(known->border); !border.empty()) {
-      event.text += fmt::format(
-          " Open around it: {}{}.", fmt::join(border.first(std::min(border.size(), border_named_max)), ", "),
-          border.size() > border_named_max ? fmt::format(" and {} more", border.size() - border_named_max)
-                                           : "");
+      std::vector<std::string> named;
+      for (const std::string& branch : border.first(std::min(border.size(), border_named_max)))
+        named.push_back(captions.branch(branch));
+      event.text += fmt::format(" Open around it: {}{}.", fmt::join(named, ", "),
+                                border.size() > border_named_max
+                                    ? fmt::format(" and {} more", border.size() - border_named_max)
+                                    : "");
     }
     bulletin.tell(event);
   }

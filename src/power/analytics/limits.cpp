@@ -41,7 +41,7 @@ void LimitWatch::on_tick(Gauges& gauges, Bulletin& bulletin) {
     look_at(gauges, limit_.terms.front().bus, gauge, {limit_.low, limit_.high});
     // A reopened event may be of another limit that had this name.
     std::erase_if(breaches_, [&](const auto& entry) { return entry.first != limit_.terms.front().bus; });
-    report_blindness(open_.empty() ? gauge.input() : Input::good, now, bulletin);
+    report_blindness(history, open_.empty() ? gauge.input() : Input::good, bulletin);
   }
   looked_at_ = now;
   raise(now);
@@ -149,12 +149,14 @@ void LimitWatch::revise(const History& history, Event& event, Bulletin& bulletin
       if (limit_.quantity == Quantity::flow) event.mw = event.value;
       if (limit_.quantity == Quantity::frequency) event.hz = event.value;
       const int decimals = limit_.quantity == Quantity::flow || limit_.quantity == Quantity::angle ? 1 : 3;
-      event.text = fmt::format("{} reached {:.{}f} {}, {} its limit of {:g}.",
-                               breach.gauge.section ? fmt::format("The voltage at section {} of bus {}",
-                                                                  *breach.gauge.section, number)
-                                                    : subject(number),
-                               event.value, decimals, unit_of(limit_.quantity), is_high ? "over" : "under",
-                               is_high ? range.most : range.least);
+      event.text =
+          fmt::format("{} reached {:.{}f} {}, {} its limit of {:g}.",
+                      breach.gauge.section ? fmt::format("The voltage at section {} of bus {}",
+                                                         equipment.captions.bus(*breach.gauge.section),
+                                                         equipment.captions.bus(number))
+                                           : subject(equipment.captions, number),
+                      event.value, decimals, unit_of(limit_.quantity), is_high ? "over" : "under",
+                      is_high ? range.most : range.least);
       is_news = true;
     }
     if (is_new || (is_confirmed && event.evidence != Evidence::confirmed)) {
@@ -166,24 +168,28 @@ void LimitWatch::revise(const History& history, Event& event, Bulletin& bulletin
   if (is_news || may_have_grown) bulletin.tell(event);
 }
 
-void LimitWatch::report_blindness(Input input, Instant now, Bulletin& bulletin) {
-  if (input == Input::good) {
-    if (blindness_ && !blindness_->id.empty()) bulletin.end(*blindness_, now);
-    return blindness_.reset();
-  }
+void LimitWatch::end_blindness(Instant now, Bulletin& bulletin) {
+  if (blindness_ && !blindness_->id.empty()) bulletin.end(*blindness_, now);
+  blindness_.reset();
+}
+
+void LimitWatch::report_blindness(const History& history, Input input, Bulletin& bulletin) {
+  const Instant now = history.newest().first;
+  if (input == Input::good) return end_blindness(now, bulletin);
   if (!blindness_) blindness_ = new_event(now);
   Event& event = *blindness_;
   if (now - std::max(event.began, event.updated) < blind_after || event.input == input) return;
   event.input = input;
   event.severity = Severity::info;
   event.bus = limit_.terms.front().bus;
-  event.text = fmt::format("{} {}, so its limit can't be relied on.", subject(*event.bus),
+  event.text = fmt::format("{} {}, so its limit can't be relied on.",
+                           subject(history.equipment().captions, *event.bus),
                            input == Input::dark ? "has no value" : "is contested");
   bulletin.tell(event);
 }
 
 void LimitWatch::end_all(Instant now, Bulletin& bulletin) {
-  report_blindness(Input::good, now, bulletin);
+  end_blindness(now, bulletin);
   for (Event& event : open_) {
     event.text += changed_text;
     bulletin.end(event, now);
@@ -219,14 +225,15 @@ Event LimitWatch::new_event(Instant began) const {
   return event;
 }
 
-std::string LimitWatch::subject(BusNumber bus) const {
+std::string LimitWatch::subject(const grid::Captions& captions, BusNumber bus) const {
   if (limit_.terms.size() > 1) return fmt::format("The flow through {}", limit_.name);
   if (limit_.quantity == Quantity::angle || limit_.quantity == Quantity::flow)
-    return fmt::format("The {} from bus {} to bus {}", to_string(limit_.quantity), bus,
-                       limit_.terms.front().to_bus);
+    return fmt::format("The {} from bus {} to bus {}", to_string(limit_.quantity), captions.bus(bus),
+                       captions.bus(limit_.terms.front().to_bus));
   return fmt::format(
       "The {} at bus {}",
-      limit_.quantity == Quantity::rocof ? "frequency's rate of change" : to_string(limit_.quantity), bus);
+      limit_.quantity == Quantity::rocof ? "frequency's rate of change" : to_string(limit_.quantity),
+      captions.bus(bus));
 }
 
 void fit_watches(LimitWatches& watches, const AlarmTable& table, Instant now, Bulletin& bulletin) {

@@ -43,9 +43,10 @@ class LimitWatch {
   void look_at(const Gauges& gauges, BusNumber number, Gauge gauge, grid::Range range);
   void raise(Instant now);
   void revise(const History& history, Event& event, Bulletin& bulletin) const;
-  void report_blindness(Input input, Instant now, Bulletin& bulletin);
+  void report_blindness(const History& history, Input input, Bulletin& bulletin);
+  void end_blindness(Instant now, Bulletin& bulletin);
   [[nodiscard]] Event new_event(Instant began) const;
-  [[nodiscard]] std::string subject(BusNumber bus) const;
+  [[nodiscard]] std::string subject(const grid::Captions& captions, BusNumber bus) const;
 
   Limit limit_;
   std::set<BusNumber> exempt_;

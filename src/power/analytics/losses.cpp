@@ -302,10 +302,10 @@ bool may_hide_a_switching(const FlowChanges& changes, const std::vector<BusIndex
          });
 }
 
-void describe_loss(Event& event, bool may_be_switching) {
+void describe_loss(const Equipment& equipment, Event& event, bool may_be_switching) {
   event.text = fmt::format("{:.0f} MW of {} was lost {} bus {}{}.", event.mw,
                            event.kind == Kind::generation_loss ? "generation" : "load",
-                           event.buses.size() > 2 ? "at or near" : "at", *event.bus,
+                           event.buses.size() > 2 ? "at or near" : "at", equipment.captions.bus(*event.bus),
                            may_be_switching ? ", or else an unseen branch near it was switched" : "");
   if (!std::isnan(event.addenda.mw_error))
     event.text += fmt::format(" That may be {:.0f} MW off.", event.addenda.mw_error);
@@ -369,7 +369,7 @@ void LossDetector::search(const History& history, const FlowChanges& changes, do
         .buses = buses,
         .addenda = {.mw_error = error_of(changes, found, *loss) * base_mva},
         .caveats = {.began_earliest = gap_between(found.step.onset[-1], *found.step.onset)}};
-    describe_loss(event, may_hide_a_switching(changes, found.place));
+    describe_loss(equipment, event, may_hide_a_switching(changes, found.place));
     // A large oscillation can have edges as sharp as a loss's. So a step back to a recent level has to last.
     const float before_pu = median(rough_injection(equipment, buses, changes.window().before));
     const Ticks earlier = history.aged(recurs_within_ticks, 2 * StepWindow::middle_age);

@@ -15,7 +15,7 @@ concept Collection = std::ranges::range<T> && !std::is_same_v<T, std::string>;
 template <class T>
 void remember(Writer& out, const T& value) {
   if constexpr (std::is_same_v<T, Event>) {
-    out(value, value.progress, value.addenda, value.caveats);
+    out(value, value.progress, value.addenda, value.caveats, value.names);
   } else if constexpr (Record<T>) {
     std::apply([&](const auto&... fields) { (remember(out, fields), ...); }, value.fields());
   } else if constexpr (Collection<T>) {
@@ -36,7 +36,7 @@ void remember(Writer& out, const T& value) {
 template <class T>
 void recall(Reader& in, T& value) {
   if constexpr (std::is_same_v<T, Event>) {
-    in(value, value.progress, value.addenda, value.caveats);
+    in(value, value.progress, value.addenda, value.caveats, value.names);
   } else if constexpr (Record<T>) {
     std::apply([&](auto&... fields) { (recall(in, fields), ...); }, value.fields());
   } else if constexpr (Collection<T>) {

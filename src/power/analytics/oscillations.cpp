@@ -106,14 +106,14 @@ void describe_oscillation(const History& history, const Oscillation& found, bool
   event.text = fmt::format(
       "An oscillation of {:.2f} Hz{} swings branch {} by {:.0f} {} peak to peak.", event.hz,
       has_damping ? fmt::format(" with {:.1f}% damping", std::round(1000 * event.damping) / 10 + 0.0) : "",
-      event.branch, event.mw, found.is_reactive ? "Mvar" : "MW");
+      equipment.captions.branch(found.branch), event.mw, found.is_reactive ? "Mvar" : "MW");
   if (is_measured)
     event.text += fmt::format(" The damping's standard error is {:.1f} points.",
                               std::ceil(1000 * found.damping_error) / 10);
   if (!event.sources.empty()) {
-    event.text +=
-        fmt::format(" Its likeliest source is {} bus {}.",
-                    event.sources.front().has_rivals ? "at or near" : "at", event.sources.front().bus);
+    event.text += fmt::format(" Its likeliest source is {} bus {}.",
+                              event.sources.front().has_rivals ? "at or near" : "at",
+                              equipment.captions.bus(event.sources.front().bus));
   } else if (!has_damping) {
     event.text += " The readings show neither its damping nor a source, so it may be a natural swing.";
   } else if (drive == Drive::steady) {

@@ -320,7 +320,8 @@ TripDetector::Trip TripDetector::trip_of(const Equipment& equipment, const Tick&
   event.kind = Kind::line_trip;
   event.bus = equipment.number_of(branch.from);
   event.branch = equipment.name_of(index);
-  event.text = fmt::format("{} {} {}.", branch.transformer ? "Transformer" : "Line", event.branch, verb);
+  event.text = fmt::format("{} {} {}.", branch.transformer ? "Transformer" : "Line",
+                           equipment.captions.branch(index), verb);
   if (!std::isnan(event.mw)) event.text += fmt::format(" It carried {:.0f} MW.", event.mw);
   return {event, count_read_near(equipment, before, index)};
 }

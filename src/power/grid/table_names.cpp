@@ -34,13 +34,7 @@ std::vector<NodeIndex> BusNames::nodes_in(tables::Column column) const {
   std::vector<NodeIndex> found;
   const std::string_view text = table_.text(column);
   if (!text.empty() && !tables::parse_number(text)) {
-    for (const EquipmentRef& ref : directory().find_all(text, {EquipmentKind::node}))
-      found.push_back(ref.index);
-    if (!found.empty()) return found;
-    for (auto bus = static_cast<BusIndex>(buses_by_name_.size()); bus < std::ssize(network_.buses); ++bus)
-      buses_by_name_.emplace(tables::lower_case(network_.buses[bus].name), bus);
-    for (auto [next, end] = buses_by_name_.equal_range(table_.keyword(column)); next != end; ++next)
-      found.push_back(next->second);
+    found = directory().find_nodes(text);
     // What has no letter may yet be a number as a spreadsheet writes it.
     if (!found.empty() || std::ranges::any_of(text, [](unsigned char c) { return std::isalpha(c) != 0; }))
       return found;

@@ -44,7 +44,6 @@ class BusNames {
   // Most tables need none of these, so each is made when it is first used.
   mutable std::optional<Directory> directory_;
   mutable std::unordered_map<std::int64_t, NodeIndex> nodes_by_number_;
-  mutable std::unordered_multimap<std::string, BusIndex> buses_by_name_;
 };
 
 // The columns bus, to_bus, circuit, branch, equipment and end.

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "site/history/history.hpp"
+#include "site/named.hpp"
 
 namespace meridian::changes {
 
@@ -13,7 +14,7 @@ inline nlohmann::json audit_entry(const site::Site& site, const site::Change& ch
                        {"signer", change.by.signer.name}, {"serial", change.by.signer.serial},
                        {"note", change.by.note},          {"actions", nlohmann::json::array()}};
   for (const site::Action& action : change.actions) {
-    if (const std::string words = site::describe(action, site.settings.rate); !words.empty())
+    if (const std::string words = site::describe(action, site); !words.empty())
       entry["actions"].push_back(words);
   }
   if (const auto reason = site.history->void_changes.find(change.id);

@@ -6,6 +6,7 @@
 #include "operations/access/bundles.hpp"
 #include "operations/access/lost_secrets.hpp"
 #include "operations/access/station_keys.hpp"
+#include "site/named.hpp"
 
 namespace meridian::cli::access_commands {
 namespace {
@@ -15,11 +16,14 @@ struct Options : ChangeOptions {
   std::string role;
   bool token = false;
   std::vector<std::string> holders;
-  std::vector<StationId> stations;
+  std::vector<std::string> stations;
   std::string from;
   bool force = false;
   double wait_s = 40;
 
+  [[nodiscard]] std::vector<StationId> ids(const site::Site& site) const {
+    return site::named_now(site).stations(stations);
+  }
   void add_wait(CLI::App& app) {
     app.add_option("--wait", wait_s, "Seconds to wait for stations to take up their new files (40)")
         ->check(CLI::Range(1.0, 86'400.0));
@@ -188,15 +192,16 @@ const Command key("key", "Rotate the keys that stations sign with", [](CLI::App&
     changes::ChangeClient change_client = changes::open_change_client(options->folder);
     fmt::print(
         "Made {} keys. Once the stations have the new files, `meridian key retire` ends the old ones.\n",
-        operations::rotate_keys(change_client, options->stations, options->note));
+        operations::rotate_keys(change_client, options->ids(*change_client.site()), options->note));
   });
   CLI::App& retiring =
       verbs.add("retire", "End every key but the newest, once the stations use that", [options] {
         changes::ChangeClient change_client = changes::open_change_client(options->folder);
         const auto from =
             options->from == "now" ? operations::cluster_time(change_client) : optional_time(options->from);
-        fmt::print("Ended {} keys.\n", operations::retire_keys(change_client, options->stations, from,
-                                                               from_seconds(options->wait_s), options->note));
+        fmt::print("Ended {} keys.\n",
+                   operations::retire_keys(change_client, options->ids(*change_client.site()), from,
+                                           from_seconds(options->wait_s), options->note));
       });
   options->add_site_and_note(
       verbs.add("renew-secret", "Make a new secret for later MAC keys to derive from", [options] {
@@ -207,7 +212,7 @@ const Command key("key", "Rotate the keys that stations sign with", [](CLI::App&
       }));
   for (CLI::App* verb : {&rotating, &retiring}) {
     options->add_site_and_note(*verb);
-    verb->add_option("STATIONS", options->stations, "Their ids; every signed one if none is named")
+    verb->add_option("STATIONS", options->stations, "Their ids or names; every signed one if none is named")
         ->delimiter(',');
   }
   options->add_wait(retiring);
@@ -229,7 +234,7 @@ const Command bundle(
         if (const site::Fault fault = operations::fault_in_secrets(*site)) throw Error("{}", *fault);
         operations::refresh_bundles(*site);
         print_line(options->stations.empty() ? site->folder / "bundles"
-                                             : operations::bundle_stations(*site, options->stations));
+                                             : operations::bundle_stations(*site, options->ids(*site)));
         return 0;
       };
     });

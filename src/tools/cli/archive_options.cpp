@@ -28,7 +28,7 @@ void ArchiveOptions::add_span(CLI::App& app) {
 }
 
 void ArchiveOptions::add_stations(CLI::App& app) {
-  app.add_option("--stations", stations_, "Station ids, as in 1,2 (default: all)")
+  app.add_option("--stations", stations_, "Stations' ids or names, as in 1,2 (default: all)")
       ->delimiter(',')
       ->allow_extra_args(false);
 }
@@ -63,8 +63,9 @@ archive::Query ArchiveOptions::exact_query() {
   const Instant from = parse_time_option("--from", from_, now);
   const Instant to = parse_time_option("--to", to_, now);
   if (to < from) throw Error("--to is before --from");
-  return {archive::slots_between(reader().site()->settings.rate, from, to),
-          stations_,
+  const archive::SlotRange range = archive::slots_between(reader().site()->settings.rate, from, to);
+  return {range,
+          named(range).stations(stations_),
           channels_,
           archive::Proofs::all,
           units_ == "si" ? frames::Units::volts_and_amperes : frames::Units::per_unit,

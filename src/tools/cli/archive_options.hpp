@@ -2,6 +2,7 @@
 
 #include "archive/reader/scan.hpp"
 #include "cli/command.hpp"
+#include "site/named.hpp"
 
 namespace meridian::cli {
 
@@ -17,12 +18,13 @@ class ArchiveOptions {
   archive::ArchiveReader& reader();
   archive::Query query();        // Of whole slots.
   archive::Query exact_query();  // For a listing of frames.
+  site::Named named(archive::SlotRange range) { return {*reader().site(), range.from, range.until}; }
 
  private:
   std::string folder_;
   std::string from_;
   std::string to_;
-  std::vector<StationId> stations_;
+  std::vector<std::string> stations_;
   std::vector<std::string> channels_;
   std::string units_ = "pu";
   int threads_ = 0;

@@ -54,7 +54,7 @@ class FileEvents {
     if (!events.empty())
       fmt::print("{} has {} event{}.\n", path.string(), events.size(), events.size() == 1 ? "" : "s");
     write_file(path.parent_path() / "blind_spots.csv", analytics::blind_spot_table(blind_spots_));
-    for (const analytics::BlindSpot& spot : blind_spots_) fmt::print("{}\n", describe(spot));
+    for (const analytics::BlindSpot& spot : blind_spots_) fmt::print("{}\n", describe(spot, model_->network));
   }
 
  private:

@@ -11,6 +11,7 @@ namespace {
 struct Options {
   std::string site, from = "-24h", to = "now", acknowledge, note;
   alarms::Search search;
+  std::vector<std::string> buses;
   bool json = false, csv = false;
 };
 
@@ -31,6 +32,8 @@ int list(Options& options) {
   options.search.span = {parse_time_option("--from", options.from, now),
                          parse_time_option("--to", options.to, now)};
   const site::SitePtr site = changes::open_current_site(options.site);
+  const auto [from, until] = options.search.span;
+  options.search.buses = site::Named{*site, site->slot_at(from), site->slot_at(until)}.buses(options.buses);
   const alarms::Found found = alarms::read_events(site, site::user_credential(*site), options.search, now);
   if (options.csv) {
     fmt::print("{}", analytics::event_table(found.events));
@@ -47,7 +50,8 @@ int list(Options& options) {
     fmt::print(stderr, "Nor in {} earlier spans.\n", found.unwatched.size() - gaps_shown);
   for (const auto& [span, spot] : found.blind_spots)
     fmt::print(stderr, "From {} {}: {}\n", format_time(span.from),
-               span.until == Instant::max() ? "on" : "to " + format_time(span.until), describe(spot));
+               span.until == Instant::max() ? "on" : "to " + format_time(span.until),
+               alarms::describe(spot, span.from, *site));
   return report(archive::Completeness{{found.doubts.begin(), found.doubts.end()}});
 }
 
@@ -61,7 +65,7 @@ const Command events(
       app.add_option("--kinds", options->search.kinds, "Such as generation-loss,island")
           ->delimiter(',')
           ->allow_extra_args(false);
-      app.add_option("--buses", options->search.buses, "Only events that concern one of these")
+      app.add_option("--buses", options->buses, "Only events that concern one of these, by number or name")
           ->delimiter(',')
           ->allow_extra_args(false);
       CLI::Option* json = app.add_flag("--json", options->json, "One JSON record a line");

@@ -30,17 +30,14 @@ struct ForwardOptions : StreamOptions {
 output::SttpStream::Contents chosen_contents(const site::Site& site, const ForwardOptions& options) {
   const grid::Model& model = *site.ready_model_at(wall_clock());
   wire::Filter filter;
-  choose_buses(options.buses, filter);
+  choose_buses(site::named_now(site), options.buses, filter);
   if (filter.all_buses)
     std::ranges::transform(model.network.buses, std::back_inserter(filter.buses), &grid::Bus::number);
   std::vector<StationId> ids;
   if (options.stations == std::vector<std::string>{"all"}) {
     std::ranges::transform(model.stations, std::back_inserter(ids), &grid::Station::id);
   } else {
-    for (const std::string& text : options.stations) {
-      if (!CLI::detail::lexical_cast(text, ids.emplace_back()))
-        throw Error("--stations takes all or station ids, not \"{}\"", text);
-    }
+    ids = site::named_now(site).stations(options.stations);
   }
   return {ids,
           output::EstimatedSignals::Choice{filter.buses, options.flows, output::status_named(options.status)},
@@ -144,7 +141,7 @@ const Command command(
       app.add_option("--protocol", options->protocol,
                      "c37118 (the default), or sttp, whose usual port is 7165")
           ->check(CLI::IsMember({"c37118", "sttp"}));
-      app.add_option("--stations", options->stations, "Station ids, as in 1,2,3, or all")
+      app.add_option("--stations", options->stations, "Stations' ids or names, as in 1,2,3, or all")
           ->delimiter(',')
           ->allow_extra_args(false);
       app.add_option("--id", options->stream_id, "A C37.118 stream's id (default: 1)")
@@ -153,7 +150,7 @@ const Command command(
                      "How long after its time a frame may come (default: the site's wait + 10)")
           ->check(CLI::Range(1, 10'000));
       app.add_option("--buses", options->buses,
-                     "Estimated buses to add to an STTP stream, as in 1,2,3, or all")
+                     "Estimated buses to add to an STTP stream: numbers or names, or all")
           ->delimiter(',')
           ->allow_extra_args(false);
       app.add_flag("--flows", options->flows, "Also the flows of the branches between those buses")

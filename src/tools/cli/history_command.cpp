@@ -14,14 +14,14 @@ Command::Run define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   options->add_site(app);
   options->add_span(app);
-  app.add_option("--buses", options->buses, "all, none or numbers (default: all)")
+  app.add_option("--buses", options->buses, "all, none, or numbers and names (default: all)")
       ->delimiter(',')
       ->allow_extra_args(false);
 
   return [options] {
     const archive::SlotRange range = options->query().range;
     wire::Filter filter;
-    choose_buses(options->buses, filter);
+    choose_buses(options->named(range), options->buses, filter);
     const auto print = tables::CsvWriter::standard_output();
     const site::SitePtr site = options->reader().site();
     // A bus that was added or removed within the span is only left out where the model lacks it.
@@ -32,12 +32,13 @@ Command::Run define(CLI::App& app) {
     });
     Digest selected_for{};
     gateway::Selection selection;
+    client::ModelNames names;
     const auto visit = [&](const client::Estimate& estimate, const grid::ModelPtr& model) {
       if (std::exchange(selected_for, model->hash) != model->hash)
         selection = gateway::select_buses(filter, *model);
       if (!unknown.empty() && !selection.unknown.empty())
         throw Error("the model has no bus {}", *unknown.begin());
-      print(client::to_json(gateway::narrow(estimate, selection, *model)) + "\n");
+      print(client::to_json(gateway::narrow(estimate, selection, *model), names.of(model)) + "\n");
     };
     gateway::Retelling retelling(*site, {}, visit);
     const auto completeness =

@@ -10,6 +10,7 @@
 #include "operations/models/shadow.hpp"
 #include "site/folder.hpp"
 #include "site/history/orders.hpp"
+#include "site/named.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::cli::model_command {
@@ -24,7 +25,7 @@ struct Options : ChangeOptions {
   double seconds = 5;
   bool force = false;
   grid::TableFiles tables;
-  std::vector<StationId> stations;
+  std::vector<std::string> stations;
 };
 
 grid::ModelPtr model_named(const site::Site& site, const std::string& folder_or_name) {
@@ -268,11 +269,13 @@ const Command station("station", "Add or remove stations", [](CLI::App& app) {
   CLI::App& removing =
       verbs.add("remove", "Take stations out of the model, and revoke their credentials", [options] {
         edit_stations(*options, [&](changes::ChangeClient& change_client) {
-          return operations::remove_stations(change_client, options->stations, options->note);
+          return operations::remove_stations(
+              change_client, site::named_now(*change_client.site()).stations(options->stations),
+              options->note);
         });
       });
   options->add_site_and_note(removing);
-  removing.add_option("STATIONS", options->stations, "Their ids")->required()->delimiter(',');
+  removing.add_option("STATIONS", options->stations, "Their ids or names")->required()->delimiter(',');
   return verbs.chosen();
 });
 

@@ -9,6 +9,7 @@
 #include "operations/holds.hpp"
 #include "site/folder.hpp"
 #include "site/history/orders.hpp"
+#include "site/named.hpp"
 #include "site/retention.hpp"
 #include "switching/unmet_orders.hpp"
 #include "tables/text.hpp"
@@ -17,7 +18,7 @@ namespace meridian::cli::operator_commands {
 namespace {
 
 struct Options : ChangeOptions {
-  site::BranchName branch;
+  std::string circuit;
   std::string at;
   std::vector<std::string> words;
   std::optional<double> ratio;
@@ -32,13 +33,18 @@ struct Options : ChangeOptions {
 
   void add_branch(CLI::App& app) {
     add_site_and_note(app);
-    app.add_option("BUS", branch.bus, "One end's bus number")->required();
-    app.add_option("TO_BUS", branch.to_bus, "The other end's")->required();
+    app.add_option("BRANCH", words, "Its mRID or name, or its two buses' numbers or names")
+        ->required()
+        ->expected(1, 2);
     add_circuit_and_time(app);
   }
   void add_circuit_and_time(CLI::App& app) {
-    app.add_option("--circuit", branch.circuit, "Which of several parallel branches");
+    app.add_option("--circuit", circuit, "Which of several parallel branches");
     app.add_option("--at", at, "The time from which it holds (three seconds from now)");
+  }
+  [[nodiscard]] site::BranchName between_buses(const site::Site& site) const {
+    const site::Named named{site, effective_slot(site)};
+    return {named.bus(words[0]), named.bus(words[1]), circuit};
   }
   [[nodiscard]] Slot effective_slot(const site::Site& site) const {
     const auto time = optional_time(at);
@@ -53,7 +59,7 @@ Command::Run committing(const std::shared_ptr<Options>& options,
     changes::ChangeClient change_client = changes::open_change_client(options->folder);
     const site::Action action = make(*options, *change_client.site());
     change_client.commit({{action}, options->note});
-    fmt::print("Saved: {}.\n", site::describe(action, change_client.site()->settings.rate));
+    fmt::print("Saved: {}.\n", site::describe(action, *change_client.site()));
     if (std::holds_alternative<site::OrderSwitch>(action) ||
         std::holds_alternative<site::OrderDevice>(action)) {
       const auto open =
@@ -80,9 +86,10 @@ Command::Run committing(const std::shared_ptr<Options>& options,
 const Command switch_branch("switch", "Enter that a branch or a switch is open or closed", [](CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->add_site_and_note(app);
-  app.add_option("WORDS", options->words,
-                 "A branch's two bus numbers, or a switch's mRID or name. Then open, closed, or release to "
-                 "leave it to SCADA and the model again.")
+  app.add_option(
+         "WORDS", options->words,
+         "A branch's two buses, or a switch's or branch's mRID or name. Then open, closed, or release to "
+         "leave it to SCADA and the model again.")
       ->required()
       ->expected(2, 3);
   options->add_circuit_and_time(app);
@@ -92,10 +99,13 @@ const Command switch_branch("switch", "Enter that a branch or a switch is open o
       throw Error("STATE is open, closed or release, and not {}", tables::excerpt(state));
     const auto closed = state == "release" ? std::nullopt : std::optional(state != "open");
     if (given.words.size() == 2) return order_for(site, given.effective_slot(site), given.words[0], closed);
-    site::BranchName branch = given.branch;
-    if (!CLI::detail::lexical_cast(given.words[0], branch.bus) ||
-        !CLI::detail::lexical_cast(given.words[1], branch.to_bus))
-      throw Error("a branch goes by two bus numbers; put a switch's name in quotes if it has a space");
+    site::BranchName branch;
+    try {
+      branch = given.between_buses(site);
+    } catch (const Error& error) {
+      throw Error("{}. A branch goes by two buses; put a switch's name in quotes if it has a space",
+                  error.what());
+    }
     return as_order(site, site::SetSwitch{given.effective_slot(site), branch, closed});
   });
 });
@@ -109,7 +119,10 @@ const Command tap("tap", "Enter a transformer's tap or phase shift", [](CLI::App
   return committing(options, [](const Options& given, const site::Site& site) -> site::Action {
     if (!given.ratio && !given.shift_deg && !given.undo) throw Error("give --ratio, --shift or --release");
     const auto shift_rad = given.shift_deg ? std::optional(to_radians(*given.shift_deg)) : std::nullopt;
-    return as_order(site, site::SetTap{given.effective_slot(site), given.branch, given.ratio, shift_rad});
+    const Slot slot = given.effective_slot(site);
+    const site::BranchName branch =
+        given.words.size() == 1 ? site::Named{site, slot}.branch(given.words[0]) : given.between_buses(site);
+    return as_order(site, site::SetTap{slot, branch, given.ratio, shift_rad});
   });
 });
 

@@ -6,6 +6,7 @@
 #include "output/choices.hpp"
 #include "output/site_follower.hpp"
 #include "output/virtual_stations.hpp"
+#include "site/named.hpp"
 
 namespace meridian::cli::output_command {
 namespace {
@@ -13,7 +14,7 @@ namespace {
 using estimation::BusStatus;
 
 struct OutputArguments : StreamOptions {
-  std::vector<std::int32_t> buses;
+  std::vector<std::string> buses;
   std::string status = "checked";
   std::string frequency_status;
 };
@@ -40,8 +41,9 @@ int serve(const OutputArguments& arguments) {
   const int rate = arguments.frames_per_second(site_rate);
   const grid::ModelPtr model = site->model_at(site->settings.rate.nearest(wall_clock()));
 
-  if (arguments.buses.size() > 65'000) throw Error("C37.118 has ids for at most 65,000 buses");
-  output::require_base_voltages(*site, *model, arguments.buses);
+  const std::vector<std::int32_t> numbers = site::named_now(*site).buses(arguments.buses);
+  if (numbers.size() > 65'000) throw Error("C37.118 has ids for at most 65,000 buses");
+  output::require_base_voltages(*site, *model, numbers);
 
   const BusStatus status = output::status_named(arguments.status);
   const output::VirtualStations::LeastStatus least_status{
@@ -51,7 +53,7 @@ int serve(const OutputArguments& arguments) {
   net::Loop loop;
   loop.stop_on_signals();
   std::list<OutputStream> streams;
-  const std::span<const std::int32_t> buses = arguments.buses;
+  const std::span<const std::int32_t> buses = numbers;
   for (std::size_t first = 0; first < buses.size(); first += output::VirtualStations::buses_max) {
     const auto part =
         buses.subspan(first, std::min(output::VirtualStations::buses_max, buses.size() - first));
@@ -74,7 +76,7 @@ int serve(const OutputArguments& arguments) {
     pass_on(estimate, its_model ? nominal.fit(its_model, estimate.frequencies) : nullptr);
   };
   const wire::Filter filter{.all_buses = false,
-                            .buses = arguments.buses,
+                            .buses = numbers,
                             .every = static_cast<std::uint32_t>(site_rate / rate),
                             .findings = false};
   const client::Subscription subscription(
@@ -89,7 +91,8 @@ const Command command(
     "output", "Serve estimated buses as C37.118 stations", [](CLI::App& app) -> Command::Run {
       const auto arguments = std::make_shared<OutputArguments>();
       arguments->add_to(app);
-      app.add_option("--buses", arguments->buses, "Bus numbers, as in 1,2,3; each 700 make a stream")
+      app.add_option("--buses", arguments->buses,
+                     "Buses' numbers or names, as in 1,2,3; each 700 make a stream")
           ->required()
           ->delimiter(',')
           ->allow_extra_args(false);

@@ -3,6 +3,7 @@
 #include "changes/change_client.hpp"
 #include "cli/command.hpp"
 #include "grid/case_file.hpp"
+#include "grid/finder.hpp"
 #include "grid/generator.hpp"
 #include "grid/model_tables.hpp"
 #include "planning/report.hpp"
@@ -18,7 +19,7 @@ struct Options {
   int buses = 0;
   std::uint64_t seed = 1;
   grid::TableFiles tables;
-  std::vector<std::int64_t> strategic;
+  std::vector<std::string> strategic;
   std::optional<double> strategic_kv;
   bool no_zero_injections = false;
   double seconds = 60;
@@ -51,10 +52,14 @@ grid::Model existing_model(const Options& options) {
   return bare;
 }
 
-std::vector<grid::BusIndex> strategic_buses(const grid::Network& network, const Options& options) {
+std::vector<grid::BusIndex> strategic_buses(const grid::Model& model, const Options& options) {
+  const grid::Network& network = model.network;
+  const grid::Finder finder(model);
   const grid::Topology topology(network);
   std::set<grid::BusIndex> buses;
-  for (const std::int64_t number : options.strategic) {
+  for (const std::string& word : options.strategic) {
+    const std::int32_t number =
+        grid::as_number(word) ? *grid::as_number(word) : grid::only_match(finder.buses(word), "bus", word);
     if (topology.find_bus(number) < 0) throw Error("--strategic: the case has no bus {}", number);
     buses.insert(topology.find_bus(number));
   }
@@ -81,7 +86,7 @@ void check_out_folder(const Options& options) {
 int run(Options& options) {
   if (!options.out.empty()) check_out_folder(options);
   grid::Model model = existing_model(options);
-  options.plan.strategic = strategic_buses(model.network, options);
+  options.plan.strategic = strategic_buses(model, options);
   options.plan.zero_injections = !options.no_zero_injections;
   options.plan.time_limit = from_seconds(options.seconds);
   const planning::Plan plan = planning::make_plan(std::move(model), options.plan);
@@ -112,7 +117,8 @@ const Command command(
       app.add_flag("--per-bus", options->plan.station_per_bus,
                    "A new station measures one bus, not a substation");
       app.add_flag("--no-zero-injections", options->no_zero_injections, "Count on measurements alone");
-      app.add_option("--strategic", options->strategic, "Buses to anchor, such as 8,30,65")->delimiter(',');
+      app.add_option("--strategic", options->strategic, "Buses to anchor, by number or name, such as 8,30,65")
+          ->delimiter(',');
       app.add_option("--strategic-kv", options->strategic_kv, "Anchor every bus at or above this voltage");
       app.add_option("--budget", options->plan.budget, "Stations to sign in all (default: a tenth)");
       app.add_flag("--afresh", options->plan.sign_afresh, "Disregard which stations are signed today");

@@ -9,7 +9,7 @@ namespace {
 Command::Run define(CLI::App& app) {
   struct Options : ArchiveOptions {
     std::size_t points = 500;
-    std::vector<std::int32_t> buses;
+    std::vector<std::string> buses;
   };
   auto options = std::make_shared<Options>();
   options->add_site(app);
@@ -17,7 +17,7 @@ Command::Run define(CLI::App& app) {
   options->add_stations(app);
   options->add_channels(app);
   app.add_option("--buses", options->buses,
-                 "Estimated buses, as in 1,2. Readings then come only if they are named too")
+                 "Estimated buses, by number or name. Readings then come only if they are named too")
       ->delimiter(',')
       ->allow_extra_args(false);
   app.add_option("--points", options->points, "How many intervals, at most")->capture_default_str();
@@ -28,13 +28,14 @@ Command::Run define(CLI::App& app) {
     const site::SitePtr site = options->reader().site();
     const SlotRate rate = site->settings.rate;
     const Instant now = operations::archive_time(*site, site::user_credential(*site));
-    const archive::TrendQuery query{
-        options->query(), {options->buses.begin(), options->buses.end()}, rate.at_or_before(now)};
+    const archive::Query readings = options->query();
+    const std::vector<std::int32_t> buses = options->named(readings.range).buses(options->buses);
+    const archive::TrendQuery query{readings, {buses.begin(), buses.end()}, rate.at_or_before(now)};
     const archive::Trend trend = archive::read_trend(options->reader(), query, options->points);
     tables::CsvWriter table(
         tables::CsvWriter::standard_output(),
         {"time", "station", "channel", "quantity", "minimum", "mean", "maximum", "count", "left_out", "late",
-         "unconfirmed", "missing", "bus", "unobservable", "contested", "unchecked", "unlisted"});
+         "unconfirmed", "missing", "bus", "unobservable", "contested", "unchecked", "unlisted", "name"});
     for (const archive::TrendSeries& series : trend.series) {
       const std::string station = series.bus ? "" : std::to_string(series.station);
       const std::string bus = series.bus ? std::to_string(*series.bus) : "";
@@ -43,7 +44,7 @@ Command::Run define(CLI::App& app) {
         table.row(rate.time_of(slot), station, series.channel, to_string(series.quantity),
                   tables::Fixed{point.minimum}, tables::Fixed{point.mean}, tables::Fixed{point.maximum},
                   point.count, point.left_out, point.late, point.unconfirmed, point.missing, bus,
-                  point.unobservable, point.contested, point.unchecked, point.unlisted);
+                  point.unobservable, point.contested, point.unchecked, point.unlisted, series.name);
         slot += trend.slots_per_point;
       }
     }

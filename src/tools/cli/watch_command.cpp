@@ -8,6 +8,8 @@
 #include "cli/bus_option.hpp"
 #include "client/json.hpp"
 #include "client/subscription.hpp"
+#include "output/site_follower.hpp"
+#include "tables/text.hpp"
 
 namespace meridian::cli::watch_command {
 namespace {
@@ -20,7 +22,7 @@ struct WatchArguments {
   client::Options options;
 };
 
-std::string to_text(const client::Estimate& estimate) {
+std::string to_text(const client::Estimate& estimate, const client::ModelNames& names) {
   const auto& counts = estimate.counts;
   std::string text = fmt::format(
       "{} v{}{}  {} anchored, {} checked, {} unchecked, {} contested, {} unobservable; {} named; {:.0f} ms "
@@ -33,10 +35,16 @@ std::string to_text(const client::Estimate& estimate) {
       text += fmt::format("; cell {} skipped by {}: {}", cell.cell, cell.by, cell.skip_reason);
     if (estimate.mark != wire::Mark::first) text += fmt::format("; of cell {}", cell.cell);
   }
+  std::vector<std::string> buses;
+  std::size_t width = 7;
+  for (std::size_t row = 0; row < estimate.buses.size(); ++row) {
+    buses.push_back(tables::printable(names.caption((*estimate.bus_numbers)[row])));
+    width = std::max(width, buses.back().size());
+  }
   for (std::size_t row = 0; row < estimate.buses.size(); ++row) {
     const estimation::BusState bus = estimate.buses.at(row);
-    text += fmt::format("\n  bus {:<7} {:<12}", (*estimate.bus_numbers)[row],
-                        bus.dead ? "dead" : to_string(bus.status));
+    text +=
+        fmt::format("\n  bus {:<{}} {:<12}", buses[row], width, bus.dead ? "dead" : to_string(bus.status));
     if (bus.status == estimation::BusStatus::unobservable) continue;
     text += fmt::format(" {:.4f} pu {:8.2f}°  sigma {:.4f}", estimate.buses.magnitude_pu[row],
                         estimate.buses.angle_deg[row], bus.sigma_pu);
@@ -65,7 +73,7 @@ std::jthread follow_site(const site::SitePtr& site, std::function<void(const sit
 int watch(WatchArguments& arguments) {
   site::SitePtr site = changes::open_current_site(arguments.site);
   wire::Filter& filter = arguments.options.filter;
-  choose_buses(arguments.buses, filter);
+  choose_buses(site::named_now(*site), arguments.buses, filter);
   filter.all_buses |= arguments.json && arguments.buses.empty() && filter.areas.empty();
   net::Loop loop;
   loop.stop_on_signals();
@@ -75,6 +83,14 @@ int watch(WatchArguments& arguments) {
   };
   const auto print = [&](const auto& record) {
     print_line(arguments.json ? to_json(record) : to_text(record));
+  };
+  std::optional<output::SiteFollower> models;
+  if (!arguments.events && (filter.all_buses || !filter.buses.empty() || !filter.areas.empty()))
+    models.emplace(loop, site);
+  client::ModelNames names;
+  const auto print_estimate = [&](const client::Estimate& estimate) {
+    if (models && !names.is_of(estimate.model)) names.of(models->site()->find_model(estimate.model));
+    print_line(arguments.json ? to_json(estimate, names) : to_text(estimate, names));
   };
   const auto print_missed = [&](std::uint64_t count) {
     print_line(arguments.json ? client::to_json(wire::MissedCorrections{count})
@@ -95,7 +111,7 @@ int watch(WatchArguments& arguments) {
                     [&](const logbook::Entry& entry) { print_event(entry.name); });
   } else {
     subscription.emplace(loop, site, tls, arguments.options,
-                         client::Handlers{print, print, print, print_missed});
+                         client::Handlers{print_estimate, print, print_estimate, print_missed});
   }
   // An acknowledgement is a change of the site, and so is a new store.
   const auto adopt = [&](const site::SitePtr& newer) {
@@ -133,7 +149,7 @@ const Command command(
       app.add_flag("--events", arguments->events,
                    "The grid's events in place of estimates, as each begins, changes and ends");
       app.add_option("--buses", arguments->buses,
-                     "all, none or numbers (default: all with --json, otherwise none)")
+                     "all, none, or numbers and names (default: all with --json, otherwise none)")
           ->delimiter(',')
           ->allow_extra_args(false);
       app.add_option("--areas", filter.areas, "Also every bus of these areas")

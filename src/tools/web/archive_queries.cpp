@@ -22,8 +22,7 @@ archive::SlotRange range_of(const Request& request) {
 }
 
 archive::Query unchecked_query_of(const Request& request) {
-  archive::Query query{range_of(request), {}, request.list("channels"), archive::Proofs::all};
-  for (const std::int32_t id : request.numbers("stations", 1, 65534)) query.stations.push_back(id);
+  archive::Query query{range_of(request), request.stations(), request.list("channels"), archive::Proofs::all};
   const std::string units = request.text("units", "pu");
   if (units != "pu" && units != "si") throw Error("units takes pu or si");
   if (units == "si") query.units = frames::Units::volts_and_amperes;
@@ -153,8 +152,7 @@ Slot present_slot(const Request& request, Answer& answer) {
 
 void get_trend(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations", "channels", "buses", "units", "points"});
-  const std::vector<std::int32_t> buses =
-      request.numbers("buses", 0, std::numeric_limits<std::int32_t>::max());
+  const std::vector<std::int32_t> buses = request.buses();
   const archive::TrendQuery query{
       unchecked_query_of(request), {buses.begin(), buses.end()}, present_slot(request, answer)};
   const std::size_t points = request.number("points", 600, 1, archive::trend_points_max);
@@ -175,6 +173,7 @@ void get_trend(const Request& request, Answer& answer) {
     using Point = archive::TrendPoint;
     Json entry = series.bus ? Json{{"bus", *series.bus}}
                             : Json{{"station", series.station}, {"channel", series.channel}};
+    if (!series.name.empty()) entry["name"] = series.name;
     entry["quantity"] = to_string(series.quantity);
     const auto add = [&](const char* name, auto Point::* field) {
       Json& column = entry[name];

@@ -34,7 +34,14 @@ void allow_only(const Json& body, std::initializer_list<std::string_view> names)
 
 site::Action action_of(const Json& body, const site::Site& site, Instant now) {
   const auto branch = [&] {
-    return site::BranchName{bus_number(body, "bus"), bus_number(body, "to_bus"), body.value("circuit", "")};
+    const site::Named named{site, site.slot_at(now)};
+    if (body.contains("id") && (body.contains("bus") || body.contains("to_bus")))
+      throw Error("give either an id, or bus and to_bus");
+    if (body.contains("id")) return named.branch(body.at("id").get<std::string>());
+    const auto bus = [&](const char* key) {
+      return body.at(key).is_string() ? named.bus(body.at(key)) : bus_number(body, key);
+    };
+    return site::BranchName{bus("bus"), bus("to_bus"), body.value("circuit", "")};
   };
   const auto from_slot = [&] {
     if (!body.contains("time")) return site::default_effective_slot(site, now);
@@ -57,7 +64,7 @@ site::Action action_of(const Json& body, const site::Site& site, Instant now) {
     return as_order(site, site::SetSwitch{from_slot(), branch(), value_or_null<bool>(body.at("closed"))});
   }
   if (action == "tap") {
-    allow_only(body, {"bus", "to_bus", "circuit", "time", "tap", "shift_degrees"});
+    allow_only(body, {"id", "bus", "to_bus", "circuit", "time", "tap", "shift_degrees"});
     const auto shift_deg = value_or_null<double>(body.value("shift_degrees", Json()));
     return as_order(site, site::SetTap{from_slot(), branch(), value_or_null<double>(body.at("tap")),
                                        shift_deg ? std::optional(to_radians(*shift_deg)) : std::nullopt});

@@ -60,9 +60,8 @@ void EventBoard::answer_all() {
 
 void get_events(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "kinds", "buses"});
-  const alarms::Search search{{request.time("from"), request.time("to")},
-                              request.list("kinds"),
-                              request.numbers("buses", 0, std::numeric_limits<std::int32_t>::max())};
+  const alarms::Search search{
+      {request.time("from"), request.time("to")}, request.list("kinds"), request.buses()};
   const site::SitePtr site = answer.change_client().site();
   answer.write(alarms::describe(
       alarms::read_events(site, answer.credential(), search, request.asked_at.value_or(wall_clock())),

@@ -302,7 +302,8 @@ class Frontend final : public node::Frontend {
     if (call == "GET /api/v1/timeliness")
       return respond(*exchange, with_own_cells(timeliness_.describe(monitor().now())));
     // It has no business with other groups' nodes, which would all seem to be down.
-    if (group_ != 0 && call != "GET /api/v1/model") send_elsewhere("anything else");
+    if (group_ != 0 && call != "GET /api/v1/model" && call != "GET /api/v1/names")
+      send_elsewhere("anything else");
     if (call == "GET /api/v1/status") return statuses_.submit(exchange, std::move(request), get_status);
     // A stream needs no such check: any estimator that feeds this gateway passes on the site's changes too.
     if (is_cut_off_)
@@ -314,6 +315,7 @@ class Frontend final : public node::Frontend {
       QueryPool& pool = may_search_for_model(request) ? queries_ : models_;
       return pool.submit(exchange, std::move(request), get_model);
     }
+    if (call == "GET /api/v1/names") return models_.submit(exchange, std::move(request), get_names);
     const bool as_tables = request.text("format") == "tables";
     if (call == "GET /api/v1/readings")
       return exports_.submit(exchange, std::move(request), as_tables ? get_reading_tables : get_readings);

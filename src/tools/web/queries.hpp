@@ -9,6 +9,7 @@ namespace meridian::web {
 
 bool may_search_for_model(const Request& request);  // Then get_model can take minutes.
 void get_model(const Request& request, Answer& answer);
+void get_names(const Request& request, Answer& answer);
 void get_status(const Request& request, Answer& answer);
 
 // Both throw Error for parameters that make no sense.

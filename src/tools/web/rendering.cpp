@@ -59,7 +59,7 @@ Rendering::Rendering(const Request& request)
     : filter_(request.filter()),
       binary_(request.text("format", "json") == "binary"),
       with_flows_(request.flag("flows")),
-      angle_buses_(request.numbers("angles", 0, std::numeric_limits<std::int32_t>::max())),
+      angle_buses_(request.buses("angles")),
       rate_(request.site->settings.rate) {
   for (const std::int32_t cell : request.numbers("cells", 1, grid::cells_max)) cells_.push_back(cell);
   if (!binary_ && request.text("format", "json") != "json") throw Error("format takes json or binary");
@@ -132,7 +132,7 @@ std::string Rendering::render(const client::Estimate& whole, const grid::ModelPt
     couplers_ = couplers_in(client::closed_couplers(*model, whole.switched.code));
   }
   if (binary_) return render_binary(whole, std::move(part));
-  std::string line = client::to_json(part);
+  std::string line = client::to_json(part, names_.of(model));
   line.pop_back();
   if (with_flows_) line += R"(,"flows":)" + to_text(describe_flows(whole));
   if (!angle_rows_.empty()) line += R"(,"angles":)" + to_text(describe_angles(whole));
@@ -206,6 +206,9 @@ Json Rendering::describe_flows(const client::Estimate& whole) const {
                                          {"to_bus", network.buses[branch.to].number},
                                          {"circuit", branch.circuit},
                                          {"status", to_string(status)}});
+    if (const std::string name = names_.branch(grid::key_of(network, static_cast<grid::BranchIndex>(index)));
+        !name.empty())
+      entry["name"] = name;
     if ((flows.status[index] & client::FlowColumns::open_bit) != 0) entry["open"] = true;
     if (!std::isnan(flows.mw[index])) entry.update({{"mw", flows.mw[index]}, {"mvar", flows.mvar[index]}});
     if (!std::isnan(flows.mw[index]) && taps[index] != nullptr)
@@ -231,6 +234,7 @@ Json Rendering::describe_angles(const client::Estimate& whole) const {
     const auto [status, degrees] =
         client::angle_between(state_of(i), state_of(0), islands.tie(angle_rows_[i], angle_rows_[0]));
     list.push_back({{"bus", angle_buses_[i]}, {"reference", angle_buses_[0]}, {"status", to_string(status)}});
+    if (!names_.bus(angle_buses_[i]).empty()) list.back()["name"] = names_.bus(angle_buses_[i]);
     if (!std::isnan(degrees)) list.back()["degrees"] = degrees;
   }
   return list;

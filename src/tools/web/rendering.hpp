@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/derived.hpp"
+#include "client/model_names.hpp"
 #include "client/record.hpp"
 #include "gateway/delivery.hpp"
 #include "web/request.hpp"
@@ -122,6 +123,7 @@ class Rendering {
   SlotRate rate_;
 
   grid::ModelPtr model_;
+  client::ModelNames names_;
   gateway::Selection selection_;
   std::vector<grid::BusIndex> angle_rows_;  // -1 for a bus that this model lacks.
   std::optional<client::FlowCalculator> calculator_;

@@ -60,16 +60,21 @@ std::int32_t Request::number(const std::string& name, std::int32_t otherwise, st
   return values.empty() ? otherwise : values.front();
 }
 
+site::Named Request::named() const {
+  const Instant from = has("from") ? time("from") : has("time") ? time("time") : now();
+  const Instant to = has("to") ? std::max(from, time("to")) : from;
+  return {*site, site->slot_at(from), site->slot_at(to)};
+}
+
 wire::Filter Request::filter() const {
   constexpr auto most = std::numeric_limits<std::int32_t>::max();
-  const std::string buses = text("buses", has("areas") ? "none" : "all");
-  return {
-      .all_buses = buses == "all",
-      .buses = buses == "all" || buses == "none" ? std::vector<std::int32_t>{} : numbers("buses", 0, most),
-      .areas = numbers("areas", 0, most),
-      .every = static_cast<std::uint32_t>(number("every", 1, 1, most)),
-      .findings = flag("measurements", true),
-      .corrections = flag("corrections")};
+  const std::string choice = text("buses", has("areas") ? "none" : "all");
+  return {.all_buses = choice == "all",
+          .buses = choice == "all" || choice == "none" ? std::vector<std::int32_t>{} : buses(),
+          .areas = numbers("areas", 0, most),
+          .every = static_cast<std::uint32_t>(number("every", 1, 1, most)),
+          .findings = flag("measurements", true),
+          .corrections = flag("corrections")};
 }
 
 net::HttpFields headers_for(const std::string& content_type) {

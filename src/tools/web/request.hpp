@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "net/http_server.hpp"
-#include "site/site.hpp"
+#include "site/named.hpp"
 #include "wire/subscription.hpp"
 
 namespace meridian::web {
@@ -40,6 +40,12 @@ struct Request {
                                                   std::int32_t most) const;
   [[nodiscard]] std::int32_t number(const std::string& name, std::int32_t otherwise, std::int32_t least,
                                     std::int32_t most) const;
+  // Each takes names too, as the models of the request's span have them.
+  [[nodiscard]] std::vector<std::int32_t> buses(const std::string& name = "buses") const {
+    return named().buses(list(name));
+  }
+  [[nodiscard]] std::vector<StationId> stations() const { return named().stations(list("stations")); }
+  [[nodiscard]] site::Named named() const;
   // From `buses`, `areas`, `every`, `measurements` and `corrections`.
   [[nodiscard]] wire::Filter filter() const;
 };

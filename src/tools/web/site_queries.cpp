@@ -1,4 +1,5 @@
 #include "grid/coverage.hpp"
+#include "grid/equipment/equipment.hpp"
 #include "grid/geography.hpp"
 #include "operations/status.hpp"
 #include "site/history/orders.hpp"
@@ -19,60 +20,71 @@ Json as_columns(const std::vector<Row>& rows, Describe describe) {
   return columns;
 }
 
-int count_covered_buses(const grid::Model& model) {
+std::vector<bool> covered_buses(const grid::Model& model) {
   grid::Coverage coverage(model.network);
   for (const grid::BusSet& sight : grid::sights_of_stations(model)) coverage.add(sight);
-  int count = 0;
+  std::vector<bool> covered;
   for (grid::BusIndex bus = 0; bus < std::ssize(model.network.buses); ++bus)
-    count += coverage.known(bus) ? 1 : 0;
-  return count;
+    covered.push_back(coverage.known(bus));
+  return covered;
 }
 
 std::string describe_model(const grid::Model& model, const Digest& hash) {
   const grid::Network& network = model.network;
   const std::vector<grid::MapPoint> positions = grid::map_positions(network);
+  const std::vector<bool> covered = covered_buses(model);
   const auto rounded = [](double value) { return std::round(value * 1000) / 1000; };
-  return to_text({{"hash", to_hex(hash)},
-                  {"base_mva", network.base_mva},
-                  {"nominal_hz", network.nominal_hz},
-                  {"covered_buses", count_covered_buses(model)},
-                  {"buses", as_columns(network.buses,
-                                       [&](const grid::Bus& bus, auto put) {
-                                         const grid::MapPoint position =
-                                             positions[&bus - network.buses.data()];
-                                         put("number", bus.number);
-                                         put("name", bus.name);
-                                         put("kv", bus.base_kv);
-                                         put("area", bus.area);
-                                         put("cell", bus.cell);
-                                         put("zero_injection", bus.zero_injection);
-                                         put("x", rounded(position.real()));
-                                         put("y", rounded(position.imag()));
-                                       })},
-                  {"branches", as_columns(network.branches,
-                                          [&](const grid::Branch& branch, auto put) {
-                                            put("from", branch.from);
-                                            put("to", branch.to);
-                                            put("circuit", branch.circuit);
-                                            put("transformer", branch.transformer);
-                                            put("ratio", branch.tap);
-                                            put("shift", rounded(to_degrees(branch.shift_rad)));
-                                            put("in_service", branch.in_service);
-                                            put("rating_mva", rounded(branch.rating_mva));
-                                          })},
-                  {"stations", as_columns(model.stations,
-                                          [](const grid::Station& station, auto put) {
-                                            put("id", station.id);
-                                            put("name", station.name);
-                                            put("signed", station.is_signed());
-                                            put("concentrators", station.concentrators);
-                                          })},
-                  {"channels", as_columns(model.channels, [](const grid::Channel& channel, auto put) {
-                     put("station", channel.station);
-                     put("name", channel.name);
-                     put("bus", channel.bus);
-                     put("branch", channel.branch);
-                   })}});
+  return to_text(
+      {{"hash", to_hex(hash)},
+       {"base_mva", network.base_mva},
+       {"nominal_hz", network.nominal_hz},
+       {"covered_buses", std::ranges::count(covered, true)},
+       {"buses", as_columns(network.buses,
+                            [&](const grid::Bus& bus, auto put) {
+                              const grid::MapPoint position = positions[&bus - network.buses.data()];
+                              put("number", bus.number);
+                              put("name", bus.name);
+                              put("kv", bus.base_kv);
+                              if (network.equipment)
+                                put("mrid",
+                                    network.equipment->nodes[&bus - network.buses.data()].lasting_id());
+                              put("area", bus.area);
+                              put("cell", bus.cell);
+                              put("covered", static_cast<bool>(covered[&bus - network.buses.data()]));
+                              put("zero_injection", bus.zero_injection);
+                              put("x", rounded(position.real()));
+                              put("y", rounded(position.imag()));
+                            })},
+       {"branches", as_columns(network.branches,
+                               [&](const grid::Branch& branch, auto put) {
+                                 put("from", branch.from);
+                                 put("to", branch.to);
+                                 put("circuit", branch.circuit);
+                                 if (network.equipment) {
+                                   const grid::Label& label =
+                                       network.equipment->branches[&branch - network.branches.data()].label;
+                                   put("name", label.name);
+                                   put("mrid", label.id);
+                                 }
+                                 put("transformer", branch.transformer);
+                                 put("ratio", branch.tap);
+                                 put("shift", rounded(to_degrees(branch.shift_rad)));
+                                 put("in_service", branch.in_service);
+                                 put("rating_mva", rounded(branch.rating_mva));
+                               })},
+       {"stations", as_columns(model.stations,
+                               [](const grid::Station& station, auto put) {
+                                 put("id", station.id);
+                                 put("name", station.name);
+                                 put("signed", station.is_signed());
+                                 put("concentrators", station.concentrators);
+                               })},
+       {"channels", as_columns(model.channels, [](const grid::Channel& channel, auto put) {
+          put("station", channel.station);
+          put("name", channel.name);
+          put("bus", channel.bus);
+          put("branch", channel.branch);
+        })}});
 }
 
 // A thorough search builds thousands of models, so it is made only for one that an estimate names.
@@ -133,6 +145,45 @@ void get_model(const Request& request, Answer& answer) {
   answer.give("application/json", memo.get(to_hex(model->hash) + to_hex(orders), [&] {
     return describe_model(orders == Digest{} ? *model : *model_as_ordered(*request.site, slot), model->hash);
   }));
+}
+
+void get_names(const Request& request, Answer& answer) {
+  request.allow_only({"buses", "stations", "time", "from", "to"});
+  const site::Named named = request.named();
+  const bool wants_all = !request.has("buses") && !request.has("stations");
+  // The span's last model has the last word.
+  std::map<std::int32_t, Json> buses, stations;
+  std::vector<std::int32_t> numbers = request.buses();
+  std::vector<StationId> ids = request.stations();
+  const std::set<std::int32_t> wanted_buses(numbers.begin(), numbers.end()),
+      wanted_ids(ids.begin(), ids.end());
+  const auto take = [&](const grid::Model& model) {
+    const grid::Network& network = model.network;
+    for (grid::BusIndex index = 0; index < std::ssize(network.buses); ++index) {
+      const grid::Bus& bus = network.buses[index];
+      if (!wants_all && !wanted_buses.contains(bus.number)) continue;
+      Json& entry = buses[bus.number] = {{"bus", bus.number}, {"name", bus.name}, {"kv", bus.base_kv}};
+      if (network.equipment) entry["mrid"] = network.equipment->nodes[index].lasting_id();
+    }
+    for (const grid::Station& station : model.stations) {
+      if (wants_all || wanted_ids.contains(station.id))
+        stations[station.id] = {{"station", station.id}, {"name", station.name}};
+    }
+    return false;
+  };
+  if (!wants_all) take(*request.site->model_at(request.site->slot_at(request.now())));
+  std::ignore = request.site->any_model_between(named.first, named.last, take);
+  const auto list_of = [&](const std::map<std::int32_t, Json>& found, const auto& asked, const char* noun) {
+    Json list = Json::array();
+    for (auto entry = found.begin(); wants_all && entry != found.end(); ++entry)
+      list.push_back(entry->second);
+    for (const std::int32_t number : asked) {
+      if (!found.contains(number)) throw Error("the model has no {} {}", noun, number);
+      list.push_back(found.at(number));
+    }
+    return list;
+  };
+  answer.write({{"buses", list_of(buses, numbers, "bus")}, {"stations", list_of(stations, ids, "station")}});
 }
 
 void get_status(const Request& request, Answer& answer) {

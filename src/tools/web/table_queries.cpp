@@ -171,8 +171,7 @@ void get_estimate_tables(const Request& request, Answer& answer) {
   const bool takes_corrections = request.flag("corrections", true);
   const std::set<std::size_t> quantities =
       archive::choose_quantities(estimated_names, quantities_of(request, {"vm", "va"}));
-  const std::vector<std::int32_t> asked =
-      request.numbers("buses", 0, std::numeric_limits<std::int32_t>::max());
+  const std::vector<std::int32_t> asked = request.buses();
 
   std::set<std::int32_t> known;
   std::ignore = site.any_model_between(range.from, range.until, [&](const grid::Model& model) {

@@ -179,6 +179,7 @@ class TopologyView {
       } else {
         add({{"kind", "bus"},
              {"name", name_of(*seen_.model, finding).channel},
+             {"bus_name", seen_.model->network.buses[finding.index].name},
              {"substation", substation_at(finding.index)}},
             "its switches", to_string(finding.reason));
       }

@@ -1,6 +1,7 @@
 #include "output/sttp/estimated_signals.hpp"
 
 #include "grid/base_values.hpp"
+#include "grid/captions.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::output {
@@ -14,11 +15,12 @@ EstimatedSignals::EstimatedSignals(const grid::ModelPtr& model, const Choice& ch
       frames_per_second_(frames_per_second),
       list_(list) {
   const grid::Topology topology(model->network);
+  const grid::Captions captions(model->network);
   for (const std::int32_t number : choice.buses) {
     if (topology.find_bus(number) < 0) throw Error("the model has no bus {}", number);
     buses_[number].first_value =
         add({.acronym = fmt::format("BUS_{}", number),
-             .name = fmt::format("Estimate of bus {}", number),
+             .name = fmt::format("Estimate of bus {}", tables::printable(captions.bus(number))),
              .phasors = {{1, "V", false, "+"}},
              .signals = {{sttp::Kind::magnitude, 1, "-V:MAG", "Estimated voltage in volts, phase to neutral"},
                          {sttp::Kind::angle, 1, "-V:ANG", "Estimated voltage in degrees"},
@@ -49,17 +51,19 @@ void EstimatedSignals::adopt(const grid::ModelPtr& model) {
   if (!has_flows_) return;
   calculator_.emplace(model);
   branches_.clear();
+  const grid::Captions captions(network);
   for (std::size_t index = 0; index < network.branches.size(); ++index) {
     const grid::Branch& branch = network.branches[index];
     const std::int32_t from = network.buses[branch.from].number, to = network.buses[branch.to].number;
     if (!buses_.contains(from) || !buses_.contains(to)) continue;
     const std::string circuit = tables::printable(branch.circuit);
     branches_.emplace_back(
-        index,
-        add({.acronym = fmt::format("BRANCH_{}_{}_{}", from, to, circuit),
-             .name = fmt::format("Estimated flow from bus {} towards bus {}, circuit {}", from, to, circuit),
-             .signals = {{sttp::Kind::calculated, 1, ":MW", "Active power in MW"},
-                         {sttp::Kind::calculated, 2, ":MVAR", "Reactive power in Mvar"}}}));
+        index, add({.acronym = fmt::format("BRANCH_{}_{}_{}", from, to, circuit),
+                    .name = fmt::format("Estimated flow from bus {} towards bus {}, circuit {}",
+                                        tables::printable(captions.bus(from)),
+                                        tables::printable(captions.bus(to)), circuit),
+                    .signals = {{sttp::Kind::calculated, 1, ":MW", "Active power in MW"},
+                                {sttp::Kind::calculated, 2, ":MVAR", "Reactive power in Mvar"}}}));
   }
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <span>
 
+#include "grid/captions.hpp"
 #include "grid/topology.hpp"
 
 namespace meridian::estimation {
@@ -110,13 +111,12 @@ void apply_remedy(const WiringFault& fault, grid::Model& model) {
 std::string describe(const WiringFault& fault, const grid::Model& model) {
   const grid::Network& network = model.network;
   std::vector<std::string> suspects = name_channels(fault.channels, model);
-  for (const grid::BranchIndex index : fault.branches) {
-    const grid::Branch& branch = network.branches[index];
-    suspects.push_back(fmt::format("the model's branch {}-{}/{}", network.buses[branch.from].number,
-                                   network.buses[branch.to].number, branch.circuit));
-  }
+  const grid::Captions captions(network);
+  for (const grid::BranchIndex index : fault.branches)
+    suspects.push_back("the model's branch " + captions.branch(index));
   for (const grid::BusIndex bus : fault.buses)
-    suspects.push_back(fmt::format("the model's zero injection at bus {}", network.buses[bus].number));
+    suspects.push_back(
+        fmt::format("the model's zero injection at bus {}", captions.bus(network.buses[bus].number)));
   if (fault.cause == WiringCause::undecided && suspects.size() > 1)
     return fmt::format("{}: one of these is wrong, and the readings can't tell which",
                        fmt::join(suspects, "; or "));
@@ -131,8 +131,8 @@ std::string describe(const WiringFault& fault, const grid::Model& model) {
     const grid::Branch& branch = model.network.branches[fault.branch];
     const std::int32_t far_bus = network.buses[branch.from == first.bus ? branch.to : branch.from].number;
     text += fault.cause == WiringCause::bus_or_factor
-                ? fmt::format("; it fits bus {}", far_bus)
-                : fmt::format("; it fits to_bus {}, circuit {}", far_bus, branch.circuit);
+                ? fmt::format("; it fits bus {}", captions.bus(far_bus))
+                : fmt::format("; it fits to_bus {}, circuit {}", captions.bus(far_bus), branch.circuit);
   } else if (fault.cause == WiringCause::undecided && fault.factor == -1.0) {
     text += "; it flows just opposite to the case's, so check its polarity";
   } else if (fault.cause == WiringCause::undecided && fault.factor == 0.0) {

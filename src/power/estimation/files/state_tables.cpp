@@ -37,7 +37,7 @@ StateTables::StateTables(const fs::path& folder, bool with_cells)
     : folder_(made(folder)),
       with_cells_(with_cells),
       states_(draft_of(folder, table_names[0]),
-              {"time", "bus", "status", "vm", "va", "sigma", "bound", "loose_bound"}),
+              {"time", "bus", "status", "vm", "va", "sigma", "bound", "loose_bound", "name"}),
       measurements_(draft_of(folder, table_names[1]), measurement_columns(with_cells)) {}
 
 StateTables::~StateTables() {
@@ -52,7 +52,7 @@ void StateTables::write(const grid::Model& model, Instant time, const State& sta
     states_.row(time, model.network.buses[index].number, to_string(bus.status),
                 Fixed{std::sqrt(std::norm(bus.voltage_pu)), 9},
                 Fixed{to_degrees(std::arg(bus.voltage_pu)), 7}, rounded_up(bus.sigma_pu),
-                rounded_up(bus.bound_pu), rounded_up(bus.loose_bound_pu));
+                rounded_up(bus.bound_pu), rounded_up(bus.loose_bound_pu), model.network.buses[index].name);
   }
   for (std::size_t index = 0; index < state.findings.size(); ++index) {
     const Finding& finding = state.findings[index];

@@ -34,9 +34,22 @@ std::string plain_id(std::string_view text) {
   return id;
 }
 
+std::string plain_name(std::string_view text) {
+  std::string name = tables::lower_case(tables::trim(text));
+  name.erase(std::ranges::unique(name, [](char one, char next) { return one == ' ' && next == ' '; }).begin(),
+             name.end());
+  return name;
+}
+
 Directory::Directory(const Network& network) {
+  for (BusIndex bus = 0; bus < std::ssize(network.buses); ++bus) {
+    if (!network.buses[bus].name.empty()) buses_.emplace(plain_name(network.buses[bus].name), bus);
+    nodes_kv_.push_back(network.buses[bus].base_kv);
+  }
   if (!network.equipment) return;
   const Equipment& equipment = *network.equipment;
+  for (const Node& node : std::span(equipment.nodes).subspan(network.buses.size()))
+    nodes_kv_.push_back(network.buses[node.bus].base_kv);
   const auto add = [&]<class Item>(EquipmentKind kind, const std::vector<Item>& items) {
     for (std::int32_t index = 0; index < std::ssize(items); ++index) {
       const Label& label = items[index].label;
@@ -72,6 +85,29 @@ std::vector<EquipmentRef> Directory::find_all(std::string_view text,
   };
   take(by_id_.equal_range(plain_id(text)));
   if (found.empty()) take(by_name_.equal_range(tables::lower_case(tables::trim(text))));
+  return found;
+}
+
+std::vector<NodeIndex> Directory::nodes_named(std::string_view text) const {
+  std::vector<NodeIndex> found;
+  for (const EquipmentRef& ref : find_all(text, {EquipmentKind::node})) found.push_back(ref.index);
+  if (!found.empty()) return found;
+  for (auto [next, end] = buses_.equal_range(plain_name(text)); next != end; ++next)
+    found.push_back(next->second);
+  return found;
+}
+
+std::vector<NodeIndex> Directory::find_nodes(std::string_view text) const {
+  std::vector<NodeIndex> found = nodes_named(text);
+  std::string rest = tables::lower_case(tables::trim(text));
+  if (rest.ends_with(')')) rest.pop_back();
+  if (!found.empty() || !rest.ends_with("kv")) return found;
+  rest = std::string(tables::trim(std::string_view(rest).substr(0, rest.size() - 2)));
+  const std::size_t gap = rest.find_last_of(" (");
+  const auto level_kv = gap == std::string::npos ? std::nullopt : tables::parse_number(rest.substr(gap + 1));
+  if (!level_kv) return found;
+  found = nodes_named(rest.substr(0, gap));
+  std::erase_if(found, [&](NodeIndex node) { return !(std::abs(nodes_kv_[node] - *level_kv) < 0.001); });
   return found;
 }
 

@@ -1,5 +1,7 @@
 #include "grid/equipment/equipment.hpp"
 
+#include "grid/equipment/directory.hpp"
+
 namespace meridian::grid {
 namespace {
 
@@ -29,7 +31,8 @@ Label winding_label(const Label& unit, std::size_t winding) {
 
 std::int32_t NodeNumbers::take(std::string_view id) {
   const Digest digest = sha256(as_bytes(id));
-  auto number = static_cast<std::int32_t>(100'000'000 + Reader(digest).read<std::uint64_t>() % 899'000'000);
+  auto number =
+      static_cast<std::int32_t>(made_up_number_least + Reader(digest).read<std::uint64_t>() % 899'000'000);
   while (!taken_.insert(number).second) ++number;
   return number;
 }

@@ -1,6 +1,7 @@
 #include "estimation/finding_names.hpp"
 
 #include "base/error.hpp"
+#include "grid/captions.hpp"
 
 namespace meridian::estimation {
 
@@ -27,11 +28,9 @@ FindingName name_of(const grid::Model& model, const Finding& finding) {
       return {entry(model.breakers).station, entry(model.breakers).bit_name};
     case Subject::zero_injection:
       return {-1, name_at_bus(finding, std::to_string(entry(buses).number))};
-    case Subject::branch: {
-      const grid::Branch& branch = entry(model.network.branches);
-      return {-1,
-              fmt::format("{}-{}/{}", buses[branch.from].number, buses[branch.to].number, branch.circuit)};
-    }
+    case Subject::branch:
+      entry(model.network.branches);
+      return {-1, grid::key_of(model.network, finding.index)};
     case Subject::concentrator:
       return {-1, fmt::format("node {}", finding.index)};
   }

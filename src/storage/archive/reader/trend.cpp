@@ -4,6 +4,7 @@
 #include "archive/summaries/messages.hpp"
 #include "archive/summaries/summary_reader.hpp"
 #include "grid/base_values.hpp"
+#include "grid/captions.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -88,6 +89,20 @@ std::map<std::int32_t, double> bus_bases(const site::Site& site, const TrendQuer
         return false;
       });
   return bases;
+}
+
+void add_names(const site::Site& site, SlotRange range, Trend& trend) {
+  std::ignore = site.any_model_between(range.from, range.until, [&](const grid::Model& model) {
+    const grid::Captions captions(model.network);
+    for (TrendSeries& series : trend.series) {
+      const grid::StationIndex station = model.find_station(series.station);
+      const std::string_view name = series.bus    ? captions.bus_name(*series.bus)
+                                    : station < 0 ? std::string_view()
+                                                  : model.stations[station].name;
+      if (!name.empty()) series.name = name;
+    }
+    return false;
+  });
 }
 
 void add_series(Trend& trend, const TrendSeries& label, std::span<const Sums> intervals,
@@ -246,6 +261,7 @@ Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points,
   TrendRead read{reader, wait, query, intervals, count};
   if (has_readings) read.add_readings(channels);
   read.add_buses(cells);
+  add_names(site, query.range, read.trend);
   return std::move(read.trend);
 }
 

@@ -29,6 +29,7 @@ struct TrendSeries {
   Quantity quantity{};
   std::vector<TrendPoint> points;
   std::optional<std::int32_t> bus{};  // In place of a station and channel.
+  std::string name{};                 // The station's or bus's, in the span's last model that has it.
 };
 
 struct Trend : QueryResult {

@@ -6,8 +6,10 @@
 #include "archive/reader/frame_checker.hpp"
 #include "archive/reader/reader.hpp"
 #include "estimation/state_estimator.hpp"
+#include "grid/captions.hpp"
 #include "site/history/history.hpp"
 #include "site/history/orders.hpp"
+#include "tables/text.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -17,19 +19,28 @@ using estimation::BusStatus;
 constexpr Slot timestamps_max = 40;
 constexpr std::size_t names_shown_max = 10;
 
-std::string name_of(const grid::Model& model, const estimation::Finding& finding) {
+// With no captions it gives bare numbers, by which two models' findings are matched.
+std::string name_of(const grid::Model& model, const estimation::Finding& finding,
+                    const grid::Captions* captions) {
+  const auto station = [&](grid::StationIndex index) {
+    return captions != nullptr ? grid::caption_of(model.stations[index])
+                               : std::to_string(model.stations[index].id);
+  };
   const grid::Network& network = model.network;
   switch (finding.subject) {
     case estimation::Subject::station:
-      return fmt::format("station {}", model.stations[finding.index].id);
+      return fmt::format("station {}", station(finding.index));
     case estimation::Subject::channel: {
       const grid::Channel& channel = model.channels[finding.index];
-      return fmt::format("channel {} of station {}", channel.name, model.stations[channel.station].id);
+      return fmt::format("channel {} of station {}", channel.name, station(channel.station));
     }
-    case estimation::Subject::zero_injection:
+    case estimation::Subject::zero_injection: {
+      const std::int32_t bus = network.buses[finding.index].number;
       return fmt::format("{}injection at bus {}", network.buses[finding.index].zero_injection ? "zero " : "",
-                         network.buses[finding.index].number);
+                         captions != nullptr ? captions->bus(bus) : std::to_string(bus));
+    }
     case estimation::Subject::branch: {
+      if (captions != nullptr) return "branch " + captions->branch(finding.index);
       const grid::Branch& branch = network.branches[finding.index];
       return fmt::format("branch {}-{}", network.buses[branch.from].number, network.buses[branch.to].number);
     }
@@ -91,18 +102,22 @@ class Trial {
           finding.subject == estimation::Subject::station ? model->stations[finding.index].channel_count : 1;
       (finding.verdict == estimation::Verdict::missing ? totals_.missing : totals_.named) += weight;
       if (finding.reason == estimation::Reason::no_value) totals_.not_in_frames += weight;
-      if (finding.verdict != estimation::Verdict::missing) named.insert(name_of(*model, finding));
+      if (finding.verdict == estimation::Verdict::missing) continue;
+      const std::string& name = *named.insert(name_of(*model, finding, nullptr)).first;
+      if (!totals_.captions.contains(name)) totals_.captions[name] = name_of(*model, finding, &captions_);
     }
     for (const std::string& name : named) ++totals_.share_named[name];
   }
 
   archive::FrameChecker checker_;
   estimation::StateEstimator estimator_;
+  grid::Captions captions_{model->network};
   ShadowScore totals_;
 };
 
 void compare_buses(ShadowReport& report, const grid::Network& old_grid, const estimation::State& before,
                    const grid::Network& new_grid, const estimation::State& after) {
+  const grid::Captions captions(new_grid);
   std::map<std::int32_t, Complex> old_voltages;
   for (std::size_t i = 0; i < before.buses.size(); ++i)
     old_voltages[old_grid.buses[i].number] = before.buses[i].voltage_pu;
@@ -113,7 +128,7 @@ void compare_buses(ShadowReport& report, const grid::Network& old_grid, const es
                          static_cast<int>(std::isnan(old->second.real()));
     const double move = std::abs(old->second - after.buses[i].voltage_pu);
     if (move > report.largest_move_pu)
-      std::tie(report.largest_move_pu, report.bus_moved_most) = std::pair{move, old->first};
+      std::tie(report.largest_move_pu, report.bus_moved_most) = std::pair{move, captions.bus(old->first)};
   }
 }
 
@@ -132,7 +147,7 @@ std::string named_only_by(const char* title, const ShadowScore& worse, const Sha
   for (const auto& [name, share] : worse.share_named) {
     const auto other = better.share_named.find(name);
     if (share - (other == better.share_named.end() ? 0 : other->second) < 0.5) continue;
-    if (++count <= names_shown_max) text += fmt::format("  {}\n", name);
+    if (++count <= names_shown_max) text += fmt::format("  {}\n", tables::printable(worse.captions.at(name)));
   }
   if (count > names_shown_max) text += fmt::format("  and {} more\n", count - names_shown_max);
   return count == 0 ? "" : fmt::format("Named only under the {} model:\n{}", title, text);

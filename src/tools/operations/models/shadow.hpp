@@ -14,7 +14,8 @@ struct ShadowScore {
   double not_in_frames = 0;  // Of those, the channels whose stations did send.
   double anchored = 0;
   double unobservable = 0;
-  std::map<std::string, double> share_named;  // Of the timestamps, by "channel I7_3 of station 40".
+  std::map<std::string, double> share_named;    // Of the timestamps, by "channel I7_3 of station 40".
+  std::map<std::string, std::string> captions;  // The same with the model's names.
 };
 
 struct ShadowReport {
@@ -22,8 +23,8 @@ struct ShadowReport {
   ShadowScore active;
   ShadowScore candidate;
   double largest_move_pu = 0;  // Between the two, at a bus where both have a value.
-  std::int32_t bus_moved_most = 0;
-  double buses_lost = 0;  // Of those in both models, how many fewer have a value under the candidate.
+  std::string bus_moved_most;  // Its caption.
+  double buses_lost = 0;       // Of those in both models, how many fewer have a value under the candidate.
 
   [[nodiscard]] bool fits_worse() const {
     return candidate.named + candidate.not_in_frames >= active.named + active.not_in_frames + 1 ||
