@@ -89,7 +89,7 @@ paths:
         - {name: from, in: query, schema: {type: string}, description: "A search needs this and `to`."}
         - {name: to, in: query, schema: {type: string}}
         - {name: kinds, in: query, schema: {type: string}, description: "Such as generation-loss,island."}
-        - {name: buses, in: query, schema: {type: string}, description: "Numbers, separated by commas."}
+        - {name: buses, in: query, schema: {type: string}, description: "Numbers or names, separated by commas."}
       responses:
         "200":
           description: The events, whose fields docs/use/events.md describes.
@@ -142,13 +142,34 @@ paths:
                   base_mva: {type: number}
                   nominal_hz: {type: number}
                   covered_buses: {type: integer, description: About how many its stations determine when all report.}
-                  buses: {type: object, required: [number, name, kv, area, cell, zero_injection, x, "y"]}
+                  buses: {type: object, required: [number, name, kv, area, cell, covered, zero_injection, x, "y"]}
                   branches: {type: object, required: [from, to, circuit, transformer, ratio, shift, in_service, rating_mva]}
                   stations: {type: object, required: [id, name, signed, concentrators]}
                   channels:
                     type: object
                     description: A voltage has the branch -1.
                     required: [station, name, bus, branch]
+        default: {$ref: "#/components/responses/error"}
+  /names:
+    get:
+      summary: Buses and stations by number, name or mRID, as docs/use/names.md describes. With neither list, it gives all.
+      parameters:
+        - {name: buses, in: query, description: "Numbers, names or mRIDs, separated by commas.", schema: {type: string}}
+        - $ref: "#/components/parameters/stations"
+        - $ref: "#/components/parameters/time"
+        - {name: from, in: query, description: The start of a span., schema: {type: string}}
+        - {name: to, in: query, description: The names of every model in that span count., schema: {type: string}}
+      responses:
+        "200":
+          description: One entry for each word, in the order asked.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [buses, stations]
+                properties:
+                  buses: {type: array, items: {type: object, required: [bus, name, kv]}}
+                  stations: {type: array, items: {type: object, required: [station, name]}}
         default: {$ref: "#/components/responses/error"}
   /status:
     get:
@@ -230,7 +251,7 @@ paths:
         - $ref: "#/components/parameters/stations"
         - $ref: "#/components/parameters/channels"
         - $ref: "#/components/parameters/units"
-        - {name: buses, in: query, description: Bus numbers. Readings then come only if they are named too., schema: {type: string}}
+        - {name: buses, in: query, description: Bus numbers or names. Readings then come only if they are named too., schema: {type: string}}
         - {name: points, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 600}}
       responses:
         "200":
@@ -407,11 +428,11 @@ components:
     from: {name: from, in: query, schema: {type: string}}
     to: {name: to, in: query, description: Not included., schema: {type: string}}
     buses:
-      {name: buses, in: query, description: "all, none or bus numbers. The default is all, or none with areas.",
+      {name: buses, in: query, description: "all, none, or bus numbers and names. The default is all, or none with areas.",
        schema: {type: string}}
     areas: {name: areas, in: query, description: Adds every bus of these areas., schema: {type: string}}
     cells: {name: cells, in: query, description: "Only these cells, and only their buses.", schema: {type: string}}
-    stations: {name: stations, in: query, description: Station ids. The default is all., schema: {type: string}}
+    stations: {name: stations, in: query, description: Station ids or names. The default is all., schema: {type: string}}
     channels: {name: channels, in: query, description: Channel names. The default is all., schema: {type: string}}
     every:
       {name: every, in: query, description: Only slots that are a multiple of this.,
@@ -536,6 +557,7 @@ components:
               bound: {type: number}
               loose_bound: {type: number}
               dead: {type: boolean}
+              name: {type: string}
         flows:
           type: array
           items:

@@ -75,7 +75,8 @@ class Archive:
         """The same as a pandas frame. The other quantities are mw, mvar, hz and hz_per_s."""
         query = {**_readings_query(start, end, stations, names), "quantities": _listed(quantities),
                  "units": units}
-        return self._named(_to_frame(self._read_tables("readings", query, allow_incomplete)), "stations", start, end)
+        frame = _to_frame(self._read_tables("readings", query, allow_incomplete))
+        return self._named(frame, "stations", start, end)
 
     def estimates_frame(self, start: datetime, end: datetime, buses: Iterable[int | str] = (), *,
                         quantities: Iterable[str] = ("vm", "va"), corrections: bool = True,
@@ -88,12 +89,14 @@ class Archive:
         rests = "".join(f",{name}_rest" for name in ("vm", "va") if name in asked.split(","))
         query = {**span_query(start, end), "buses": _listed(buses), "quantities": asked + rests,
                  "corrections": "" if corrections else "false"}
-        return self._named(_to_frame(self._read_tables("estimates", query, allow_incomplete)), "buses", start, end)
+        frame = _to_frame(self._read_tables("estimates", query, allow_incomplete))
+        return self._named(frame, "buses", start, end)
 
     def _named(self, frame: DataFrame, kind: str, start: datetime, end: datetime) -> DataFrame:
         shown = {subject.partition("/")[0] for _, subject in frame.columns}
         numbers = sorted(int(subject) for subject in shown if subject.isdigit())
-        found = look_up(self._gateways, kind, numbers if len(numbers) <= _NAMES_LISTED_MAX else None, (start, end))
+        asked = numbers if len(numbers) <= _NAMES_LISTED_MAX else None
+        found = look_up(self._gateways, kind, asked, (start, end))
         named = {str(entry["bus" if kind == "buses" else "station"]): entry["name"] for entry in found}
         frame.attrs["names"] = {number: name for number, name in named.items() if number in shown}
         return frame

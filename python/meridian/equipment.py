@@ -40,7 +40,7 @@ class Equipment:
 
     def buses(self, words: Iterable[int | str] | None = None,
               span: tuple[datetime, datetime] | None = None) -> list[NamedBus]:
-        """One for each number, name or mRID, or else all. With `span`, as the models of that time have them."""
+        """One for each number, name or mRID, or else all. With `span`, as that time's models have them."""
         return [NamedBus(**entry) for entry in look_up(self._gateways, "buses", words, span)]
 
     def stations(self, words: Iterable[int | str] | None = None,

@@ -55,6 +55,11 @@ bool is_telling(const std::string& word) {
   return word.size() >= 3 || (word.size() == 2 && !is_digit(word[0]));
 }
 
+Words telling_of(Words words) {
+  std::erase_if(words, std::not_fn(is_telling));
+  return words;
+}
+
 bool has_word(std::span<const std::string> words, const std::string& given) {
   return std::ranges::any_of(words, [&](const std::string& word) { return stands_for(given, word); });
 }
@@ -160,8 +165,10 @@ double ChannelPlacer::likeness(std::span<const std::string> label, std::span<con
   double sum = 0;
   for (const std::string& given : label) {
     double best = 0;
+    // HUNT is no short form of HUNTINGTON in a grid that has both.
+    const bool is_whole = yards_with_.contains(given);
     for (const std::string& word : words) {
-      if (stands_for(given, word))
+      if (is_whole ? given == word : stands_for(given, word))
         best = std::max(best, std::log1p(static_cast<double>(yards_.size()) / yards_with_.at(word)));
     }
     sum += is_telling(given) ? best : best / 10;
@@ -177,29 +184,28 @@ bool ChannelPlacer::has_level_of(const Spot& spot, const DraftChannel& channel) 
 
 std::pair<const ChannelPlacer::Yard*, bool> ChannelPlacer::find_yard(
     std::string_view device, std::span<const DraftChannel> channels) const {
-  constexpr double name_weight = 2, lead_least = 1.5;
+  constexpr double lead_least = 1.5;
   const Words name = words_of(device);
   std::vector<Words> labels;
   for (const DraftChannel& channel : channels) labels.push_back(words_of(channel.name));
   const Yard* likeliest = nullptr;
-  double best = 0, second = 0;
+  // By the device's name first, as a line's name fits its far end too.
+  std::pair<double, double> best, second;
   for (const Yard& yard : yards_) {
-    double score = name_weight * likeness(name, yard.words);
+    std::pair rank(likeness(telling_of(name), yard.words), 0.0);
+    if (rank.first < best.first) continue;
     for (std::size_t row = 0; row < channels.size(); ++row) {
       double own = 0;
       for (const Spot& spot : yard.spots) {
         if (has_level_of(spot, channels[row])) own = std::max(own, likeness(labels[row], spot.words));
       }
-      score += own;
+      rank.second += own;
     }
-    second = std::max(second, std::min(score, best));
-    if (score > best) std::tie(best, likeliest) = std::pair(score, &yard);
+    second = std::max(second, std::min(rank, best));
+    if (rank > best) std::tie(best, likeliest) = std::pair(rank, &yard);
   }
-  // A line's name fits its far end too, so labels alone never settle it.
-  const bool is_named = likeliest != nullptr && std::ranges::any_of(name, [&](const std::string& given) {
-                          return is_telling(given) && has_word(likeliest->words, given);
-                        });
-  return {likeliest, is_named && best > lead_least * second};
+  return {likeliest,
+          best.first > 0 && (best.first > second.first || best.second > lead_least * second.second)};
 }
 
 std::vector<ChannelPlace> ChannelPlacer::place(std::string_view device,
@@ -223,42 +229,47 @@ std::vector<ChannelPlace> ChannelPlacer::place(std::string_view device,
     return std::isnan(misfit) ? 1 : misfit;
   };
   struct Pairing {
+    bool has_rival = false;
     double likeness = 0, misfit = 0;
     std::size_t row = 0;
     const Spot* spot = nullptr;
   };
   std::vector<Pairing> pairings;
-  std::vector<Words> labels;
+  const Words name = words_of(device);
   for (std::size_t row = 0; row < channels.size(); ++row) {
-    const Words& label = labels.emplace_back(words_of(channels[row].name));
-    Words telling;
-    std::ranges::copy_if(label, std::back_inserter(telling), is_telling);
+    Words label = words_of(channels[row].name);
+    // A neighbour may share a word of the device's name, which any label here may have.
+    std::erase_if(label,
+                  [&](const std::string& given) { return is_telling(given) && has_word(name, given); });
+    std::vector<const Spot*> spots;
     for (const Spot& spot : yard->spots) {
-      if (!has_level_of(spot, channels[row])) continue;
-      const double hint = likeness(label, spot.words) > likeness(telling, spot.words) ? 0.05 : 0;
-      pairings.push_back(
-          {likeness(telling, spot.words), misfit_of(spot, channels[row], 1) - hint, row, &spot});
+      if (has_level_of(spot, channels[row])) spots.push_back(&spot);
+    }
+    for (const Spot* spot : spots) {
+      const double told = likeness(telling_of(label), spot->words);
+      const double hint = likeness(label, spot->words) > told ? 0.05 : 0;
+      const bool has_rival =
+          (spot->is_current && told == 0) || std::ranges::any_of(spots, [&](const Spot* other) {
+            return other != spot && !prefers(label, spot->words, other->words);
+          });
+      pairings.push_back({has_rival, told, misfit_of(*spot, channels[row], 1) - hint, row, spot});
     }
   }
-  std::ranges::stable_sort(pairings, {},
-                           [](const Pairing& one) { return std::pair(-one.likeness, one.misfit); });
+  std::ranges::stable_sort(
+      pairings, {}, [](const Pairing& one) { return std::tuple(one.has_rival, -one.likeness, one.misfit); });
 
   std::set<std::size_t> placed;
   std::set<const Spot*> taken;
-  for (const auto& [likeness, misfit, row, spot] : pairings) {
+  for (const auto& [has_rival, likeness, misfit, row, spot] : pairings) {
     // Several VTs often read one bus.
     if (placed.contains(row) || (spot->is_current && !taken.insert(spot).second)) continue;
     placed.insert(row);
-    const bool has_rival = std::ranges::any_of(pairings, [&, row = row, spot = spot](const Pairing& other) {
-      return other.row == row && other.spot != spot && !prefers(labels[row], spot->words, other.spot->words);
-    });
     constexpr double reversed_misfit_most = 0.25;
     const bool is_reversed =
         misfit > 2 * reversed_misfit_most && misfit_of(*spot, channels[row], -1) < reversed_misfit_most;
     places[row] = spot->place;
     places[row].doubt = !is_yard_sure ? "the device's name doesn't settle the substation"
-                        : has_rival || (spot->is_current && likeness == 0)
-                            ? "its label doesn't settle it, and its reading is likest this"
+                        : has_rival   ? "its label doesn't settle it, and its reading comes closest to this"
                         : is_reversed ? "it flows opposite to the case's, so check its polarity"
                                       : "";
   }

@@ -92,8 +92,9 @@ json describe(const Found& found, const site::Site& site) {
 
 std::string describe(const analytics::BlindSpot& spot, Instant from, const site::Site& site) {
   // An older model may have to be built, and a span can have thousands of these.
-  const auto at_hand = site.models.from(site.slot_at(from));
-  return describe(spot, at_hand.front().model->network);
+  const site::ModelVersion& at_hand = site.models.from(site.slot_at(from)).front();
+  return at_hand.from_slot <= site.slot_at(from) ? describe(spot, at_hand.model->network)
+                                                 : describe(spot, grid::Network{});
 }
 
 std::string to_line(const Event& event, const site::Site& site, bool as_json) {

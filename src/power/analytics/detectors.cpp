@@ -12,6 +12,10 @@
 namespace meridian::analytics {
 
 struct Detectors::Parts {
+  [[nodiscard]] Bulletin new_bulletin() const {
+    return {last, gap, {equipment, equipment ? &equipment->captions : nullptr}};
+  }
+
   void finish_tick(Bulletin& bulletin) {
     Tick tick = std::move(*builder).finish();
     if (!builders_hz.empty()) tick.measured_hz = std::move(builders_hz);
@@ -24,7 +28,7 @@ struct Detectors::Parts {
     if (index <= judged_tick) return;
     judged_tick = index;
     // The three share no state, and tell in one order however many threads there are.
-    std::vector<Bulletin> own(4, Bulletin(last, gap));
+    std::vector<Bulletin> own(4, new_bulletin());
     const bool may_rejoin = islands.may_rejoin();
     team->run(3, [&](int task) {
       if (task == 0) oscillations.on_tick(history, table.oscillation_least_mw, *team, own[3]);
@@ -195,8 +199,7 @@ std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, Cel
   parts.added = time;
   const bool is_new = time > parts.last;
   if (is_new) parts.note_time(time);
-  Bulletin bulletin(parts.last, parts.gap,
-                    {parts.equipment, parts.equipment ? &parts.equipment->captions : nullptr});
+  Bulletin bulletin = parts.new_bulletin();
   if (is_new && std::exchange(parts.table_fitted_to, model->hash) != model->hash) {
     parts.table.find_names_in(model->network);
     fit_watches(parts.limits, parts.table, time, bulletin);
