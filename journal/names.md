@@ -26,6 +26,6 @@ The test puts a device in every substation, with loads at 70 to 105% of the case
 |---|---|---|---|
 | The device's name and its labels add up to choose the substation | 724 | 6,062 | 2 |
 | The name first, and labels only among equals. Settled rows choose before the rest. | 867 | 6,275 | 16 |
-| And a word that the model has whole is no short form of another | RESULT |
+| And a word that the model has whole is no short form of another | 867 | 6,405 | 0 |
 
 We had guessed that many labels would outvote one name. But a line's label fits its far end as well as its near one, so a large neighbour won. The 16 were devices such as HUNT and GORDON, taken for HUNTINGTON and GORDONVILLE cut short. Most rows that are still wrong are parallel circuits and buses of one level, which neither label nor reading tells apart.

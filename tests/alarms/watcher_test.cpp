@@ -325,7 +325,7 @@ TEST(Watchers, EventsThatWereOpenAtTheUpgradeGoOn) {
   watch.run_to(14);
   watch.gateways[0]->start();
   for (auto [place, entry] : earlier.news().by_place()) {
-    entry.body.resize(entry.body.size() - encode(Event::Caveats{}).size());
+    entry.body.resize(entry.body.size() - encode(Event::Caveats{}).size() - encode(Event::Names{}).size());
     WatchRig::node_of(watch.gateways[0]).watcher.logbook().put(entry);
   }
   watch.run_to(47);

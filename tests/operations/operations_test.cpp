@@ -200,9 +200,10 @@ TEST(ModelDifference, NamesWhatChanged) {
   after.stations[0].paths = 1;
   after.channels[0].name = "renamed";
   EXPECT_EQ(model_difference(*before, after),
-            (std::vector<std::string>{"~ bus 1: load MVA 0+0j -> 100+0j", "~ station 1: paths 2 -> 1",
-                                      fmt::format("- channel {} of station 1", before->channels[0].name),
-                                      "+ channel renamed of station 1"}));
+            (std::vector<std::string>{
+                "~ bus 1 (Ashbank 1, 138 kV): load MVA 0+0j -> 100+0j", "~ station 1 (Ashbank): paths 2 -> 1",
+                fmt::format("- channel {} of station 1 (Ashbank)", before->channels[0].name),
+                "+ channel renamed of station 1 (Ashbank)"}));
 }
 
 TEST(Paths, AreEvenAndOutliveAZoneWhenMachinesHoldManyConcentrators) {
