@@ -28,7 +28,8 @@ TEST(Weights, AnUpdateGivesTheSameBitsAsAFreshStartAndMarksAllThatItChanges) {
       selection.set_branch(random() % layout.rows->branch_count(), state);
     const solver::Problem before = updated;
     Flags changed(layout.rows->size());
-    running.update(selection, values_pu, updated, changed);
+    EXPECT_TRUE(running.update(selection, values_pu, updated, changed));
+    EXPECT_FALSE(running.update(selection, values_pu, updated, changed));
 
     Weights fresh(layout, {.flow = 0.02});
     const solver::Problem expected = weigh(fresh, selection);
@@ -36,7 +37,7 @@ TEST(Weights, AnUpdateGivesTheSameBitsAsAFreshStartAndMarksAllThatItChanges) {
                 updated.branch_open == expected.branch_open)
         << round;
     for (RowIndex row = 0; row < layout.rows->size(); ++row)
-      ASSERT_TRUE(changed[row] != 0 || before.variances[row] == updated.variances[row]) << round;
+      ASSERT_EQ(changed[row] == 0, before.variances[row] == updated.variances[row]) << round;
   }
 }
 

@@ -293,12 +293,42 @@ TEST(Solver, GivesTheSameBitsWhenItFactorsOnlyWhatChanged) {
       changed[row] = 1;
       if (round % 5 == 0) problem.values_pu[row] += 0.01;
       if (round % 5 == 1) problem.variances[row] *= 2;
-      if (round % 5 == 2)
-        std::fill_n(&problem.variances[row], std::min<std::size_t>(8, problem.variances.size() - row),
-                    absent);
+      for (auto gone = row; round % 5 == 2 && gone < std::min(row + 8, changed.size()); ++gone) {
+        problem.variances[gone] = absent;
+        changed[gone] = 1;
+      }
       if (round % 5 == 3) problem.branch_open[random() % problem.branch_open.size()] ^= 1;
       if (round % 10 == 4) again.solve(problem, Want::voltages_only);
+      if (round % 7 == 0) again.solve_again(problem, changed, Want::factor_only);
       ASSERT_TRUE(same_bits(afresh.solve(problem), again.solve_again(problem, changed))) << round;
+    }
+  }
+}
+
+// With few stations, the other problem's branches also wake dormant rows.
+TEST(Solver, TakesBackAResultAndItsCovariancesAfterAnotherProblem) {
+  for (int seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    Bench bench{with_random_stations(awkward_network(300, dice), seed % 2 == 0 ? 0.12 : 0.5, dice)};
+    const Flags all(bench.rows->size(), 1);
+    Solver solver(bench.rows, {}, bench.team);
+    for (int round = 0; round < 8; ++round) {
+      const auto draw = [&] {
+        return random_problem(bench.model, *bench.rows, {0.1, 0.05, dice.chance(0.5) ? 0.1 : 0}, dice);
+      };
+      const Problem problem = draw();
+      const Problem other = draw();
+      Solver fresh(bench.rows, {}, bench.team);
+      solver.solve(problem);
+      solver.set_aside();
+      ASSERT_TRUE(same_bits(solver.solve_again(other, all), fresh.solve(other)));
+      solver.take_back(problem, all);
+      ASSERT_TRUE(same_bits(solver.solution(), fresh.solve(problem)));
+      for (BranchIndex branch = 0; branch < bench.rows->branch_count(); ++branch)
+        ASSERT_EQ(solver.covariance_across(branch), fresh.covariance_across(branch));
+      const NodeIndex far = dice.below(300);
+      ASSERT_EQ(solver.covariance(0, far), fresh.covariance(0, far));
     }
   }
 }
@@ -403,6 +433,14 @@ TEST(Solver, NamesTheBusesThatRoundingHidesAndSolvesTheRest) {
   EXPECT_EQ(solution.in_doubt, (std::vector<BusIndex>{1, 2}));
   EXPECT_TRUE(std::isnan(solution.voltages_pu[1].real()));
   EXPECT_LT(std::abs(solution.voltages_pu[3] - Complex{1, -0.1}), 1e-12);
+
+  const Solution expected = solution;
+  const Flags none(4);
+  EXPECT_TRUE(same_bits(expected, solver.solve_again(problem, none)));
+  solver.set_aside();
+  solver.solve(Problem(*bench.rows));
+  solver.take_back(problem, Flags(4, 1));
+  EXPECT_TRUE(same_bits(expected, solver.solution()));
 }
 
 }  // namespace

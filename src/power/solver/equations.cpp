@@ -253,6 +253,7 @@ void NormalEquations::refine(const Inputs& inputs, Solution& solution, bool with
 
 std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& solution, Want want) {
   eliminate(inputs);
+  if (want == Want::factor_only) return {};
   const bool with_rows = want == Want::everything;
   // Rows wait for the refinement if the last solve needed one. That changes the time taken, and no bits.
   const bool rows_wait = refined_;

@@ -35,6 +35,8 @@ class NormalEquations {
   // can't be trusted.
   std::vector<BusIndex> solve(const Inputs& inputs, Solution& solution, Want want = Want::everything);
 
+  void swap_results() { factor_.swap_results(); }
+
   void multiply_by_inverse(std::span<Complex> by_node) const;
   [[nodiscard]] Complex inverse_across(BranchIndex branch) const;
   [[nodiscard]] const Factor& factor() const { return factor_; }

@@ -138,6 +138,13 @@ void Factor::invert(int task) {
   });
 }
 
+void Factor::swap_results() {
+  other_inverse_.resize(inverse_.size());
+  other_results_.resize(results_.size());
+  inverse_.swap(other_inverse_);
+  results_.swap(other_results_);
+}
+
 Complex Factor::inverse_entry(Node a, Node b) const {
   const Slot row = pattern_.slot_of[a];
   const Slot column = pattern_.slot_of[b];

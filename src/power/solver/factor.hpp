@@ -56,6 +56,8 @@ class Factor {
   void substitute_back(int task, Head* vector) const;
   // Down. The same for results() and inverse().
   void invert(int task);
+  // Exchanges those two with a second pair.
+  void swap_results();
 
   [[nodiscard]] Complex inverse_entry(Node a, Node b) const;
   // The inverse among any nodes, row by row.
@@ -81,6 +83,8 @@ class Factor {
   Stream<Head> heads_;
   Stream<Pair> inverse_;
   Stream<Head> results_;
+  Stream<Pair> other_inverse_;
+  Stream<Head> other_results_;
 };
 
 }  // namespace meridian::solver

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "base/error.hpp"
 #include "solver/equations.hpp"
@@ -44,6 +45,7 @@ void find_numbers(const double* __restrict variances, const Complex* values, int
 struct Solver::Parts {
   RowsPtr rows;
   Team& team;
+  Flags subset;  // By row.
   std::vector<Stretch> stretches;
   Observability observability;
   // Which of the two serves depends on the problem alone, so the answer doesn't depend on history.
@@ -51,8 +53,11 @@ struct Solver::Parts {
   std::optional<NormalEquations> usual_equations;  // Without the dormant rows, if those are many.
   std::vector<RowIndex> dormant;
   NormalEquations* equations = &all_equations;
-  Flags present;  // By row.
+  Flags present;             // By row.
+  bool dropped_rows = true;  // `present` lacks some of the last problem's, or there has been none.
   Solution solution;
+  Solution aside;
+  bool aside_dropped_rows = false;
 
   Parts(RowsPtr all_rows, SolverOptions options, Team& threads)
       : rows(std::move(all_rows)),
@@ -61,6 +66,7 @@ struct Solver::Parts {
         all_equations(rows, options, team),
         present(rows->size()) {
     options.subset.resize(rows->size(), 1);
+    subset = options.subset;
     const auto subset_size = std::ranges::count(options.subset, 1);
     for (RowIndex row = 0; row < rows->size(); ++row) {
       if (options.subset[row] != 0) add_to_stretches(row);
@@ -69,10 +75,26 @@ struct Solver::Parts {
       options.subset[row] = 0;
     }
     if (std::ssize(dormant) > subset_size / 20) usual_equations.emplace(rows, options, team);
+    size_solution();
+  }
+
+  void size_solution() {
     solution.voltages_pu.resize(rows->node_count());
     solution.variances.resize(rows->node_count());
     solution.residuals_pu.resize(rows->size_with_weak_rows());
     solution.redundancies.resize(rows->size_with_weak_rows());
+  }
+
+  void swap_results() {
+    std::swap(solution, aside);
+    size_solution();
+    all_equations.swap_results();
+    if (usual_equations) usual_equations->swap_results();
+  }
+
+  // The usual equations don't report these.
+  void blank_dormant_rows() {
+    for (const RowIndex row : dormant) solution.residuals_pu[row] = solution.redundancies[row] = 0;
   }
 
   void add_to_stretches(RowIndex row) {
@@ -82,14 +104,21 @@ struct Solver::Parts {
     ++stretches.back().size;
   }
 
-  void find_present(const Problem& problem) {
-    const auto count = static_cast<int>(stretches.size());
-    team.run_ranges(count, 128, [&](int begin, int end) {
+  void find_present(const Problem& problem, Stretch stretch) {
+    find_numbers(&problem.variances[stretch.first], &problem.values_pu[stretch.first], stretch.size,
+                 stretch.first < rows->channel_count() ? channel_variance_min : 0, &present[stretch.first]);
+  }
+
+  void find_present(const Problem& problem, FlagsView changed) {
+    if (!std::exchange(dropped_rows, false) && !changed.empty()) {
+      return for_each_set(std::as_bytes(changed.first(rows->size())), [&](RowIndex row) {
+        if (subset[row] != 0) find_present(problem, Stretch{row, 1});
+      });
+    }
+    team.run_ranges(static_cast<int>(stretches.size()), 128, [&](int begin, int end) {
       with_quads(widest_vectors(), [&]<class>() {
-        for (const auto [first, size] : std::span(stretches).subspan(begin, end - begin)) {
-          find_numbers(&problem.variances[first], &problem.values_pu[first], size,
-                       first < rows->channel_count() ? channel_variance_min : 0, &present[first]);
-        }
+        for (const Stretch stretch : std::span(stretches).subspan(begin, end - begin))
+          find_present(problem, stretch);
       });
     });
   }
@@ -101,9 +130,7 @@ struct Solver::Parts {
     solution.used.resize(rows->size_with_weak_rows(), 1);
     const bool usual =
         usual_equations && std::ranges::none_of(dormant, [&](RowIndex row) { return solution.used[row]; });
-    if (usual && equations == &all_equations) {
-      for (const RowIndex row : dormant) solution.residuals_pu[row] = solution.redundancies[row] = 0;
-    }
+    if (usual && equations == &all_equations) blank_dormant_rows();
     equations = usual ? &*usual_equations : &all_equations;
   }
 
@@ -118,6 +145,7 @@ struct Solver::Parts {
   const Solution& solve(const Problem& problem, Want want, FlagsView changed);
 
   void drop_rows_at(const std::vector<BusIndex>& buses, const Flags& branch_open) {
+    dropped_rows = true;
     Flags troubled(rows->bus_count());
     for (const BusIndex bus : buses) troubled[bus] = 1;
     for (RowIndex row = 0; row < rows->size(); ++row) {
@@ -138,7 +166,7 @@ const Solution& Solver::Parts::solve(const Problem& problem, Want want, FlagsVie
                  problem.variances.size() == problem.values_pu.size());
   const Team::Standby standby(team);
   solution.in_doubt.clear();
-  find_present(problem);
+  find_present(problem, changed);
   if (want == Want::voltages_only) {
     observe(problem);
     equations->solve_roughly({problem, solution.used, observability.free_buses()}, solution.voltages_pu);
@@ -165,6 +193,20 @@ const Solution& Solver::solve(const Problem& problem, Want want) { return parts_
 
 const Solution& Solver::solve_again(const Problem& problem, FlagsView changed, Want want) {
   return parts_->solve(problem, want, changed);
+}
+
+const Solution& Solver::solution() const { return parts_->solution; }
+
+void Solver::set_aside() {
+  parts_->aside_dropped_rows = parts_->dropped_rows;
+  parts_->swap_results();
+  parts_->blank_dormant_rows();
+}
+
+// Only a whole solve finds out again which rows to drop.
+void Solver::take_back(const Problem& problem, FlagsView changed) {
+  parts_->solve(problem, parts_->aside_dropped_rows ? Want::everything : Want::factor_only, changed);
+  if (!parts_->aside_dropped_rows) parts_->swap_results();
 }
 
 Complex Solver::covariance(NodeIndex a, NodeIndex b) const {

@@ -68,6 +68,7 @@ enum class Want : std::uint8_t {
   // Only `observable`, `used` and the voltages, in under half the time. They are neither refined nor checked
   // for rounding trouble, so they serve as a first guess, such as for the size of each flow.
   voltages_only,
+  factor_only,  // Only `observable` and `used`: a head start for solve_again().
 };
 
 // Weighted least squares on a fixed pattern. The same problem gives the same bits, whatever the team's size
@@ -85,6 +86,13 @@ class Solver {
   // The same, where `changed` marks the rows that may differ from the last call's. Only the parts of the
   // elimination tree that have a row that differs, and those above them, are assembled and factored again.
   const Solution& solve_again(const Problem& problem, FlagsView changed, Want want = Want::everything);
+
+  [[nodiscard]] const Solution& solution() const;
+
+  // For trying another problem. The first keeps the last solve's result, and leaves none until the next.
+  // The second is solve_again() for the very problem of that result, and only has to mend the factor.
+  void set_aside();
+  void take_back(const Problem& problem, FlagsView changed);
 
   // E[error_a · conj(error_b)]: a look-up for nodes that share a used row or a covariance group.
   // Unobservable buses have finite entries, which cancel wherever only used rows are combined.

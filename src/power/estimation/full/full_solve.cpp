@@ -1,6 +1,8 @@
 #include "estimation/full/full_solve.hpp"
 
 #include <algorithm>
+#include <atomic>
+#include <optional>
 #include <set>
 
 #include "estimation/full/error_sizes.hpp"
@@ -16,81 +18,20 @@ constexpr double held_turn_min_pu = 0.007;
 constexpr int solves_max = 5;
 constexpr int impatient_from = 3;  // From this solve on, one remedy no longer waits to see if another works.
 
-// The tests ask for the covariance across branches that are in no row. Outside the pattern, each takes a walk
-// to the root.
-std::vector<std::vector<NodeIndex>> ends_of_branches(const Layout& layout) {
-  std::vector<std::vector<NodeIndex>> pairs;
-  for (BranchIndex branch = 0; branch < layout.rows->branch_count(); ++branch) {
-    const auto [from, to] = layout.rows->ends_of(branch);
-    if (layout.currents_on[branch].empty() && layout.rows->zero_injection_row(from) < 0 &&
-        layout.rows->zero_injection_row(to) < 0)
-      pairs.push_back({layout.rows->from_node(branch), to});
-  }
-  return pairs;
-}
-
 }  // namespace
 
 FullSolve::FullSolve(const Layout& layout, const Taps& taps, double model_error, Team& team)
     : layout_(layout),
       team_(team),
       model_error_(model_error),
-      weights_(layout, {.flow = model_error}, &team),
-      problem_(*layout.rows),
-      changed_(layout.rows->size_with_weak_rows()),
-      solver_(layout.rows,
-              {.exact_zero_injections = model_error == 0, .covariance_groups = ends_of_branches(layout)},
-              team),
+      fit_(layout, model_error, team),
       neighbour_test_(layout, team),
       residual_test_(layout, team, &taps),
-      impossible_moves_(layout),
       fringe_(layout) {}
 
-void FullSolve::weigh(std::span<const Complex> values_pu, const Selection& selection) {
-  weights_.measure_flows(selection, values_pu);
-  weights_.fill(selection, values_pu, problem_);
-  if (std::exchange(taps_are_held_, false)) impossible_moves_.release_all(problem_, changed_);
-  is_solved_ = false;
-}
-
-void FullSolve::reweigh(std::span<const Complex> values_pu, const Selection& selection) {
-  weights_.update(selection, values_pu, problem_, changed_);
-  if (std::exchange(taps_are_held_, false)) impossible_moves_.release_all(problem_, changed_);
-}
-
-void FullSolve::solve_problem() {
-  solution_ =
-      std::exchange(is_solved_, true) ? &solver_.solve_again(problem_, changed_) : &solver_.solve(problem_);
-  std::ranges::fill(changed_, 0);
-}
-
 void FullSolve::solve(std::span<const Complex> values_pu, const Selection& selection) {
-  weigh(values_pu, selection);
-  solve_problem();
-}
-
-void FullSolve::solve_again(std::span<const Complex> values_pu, const Selection& selection) {
-  reweigh(values_pu, selection);
-  solve_problem();
-}
-
-// A weak row's value is a share of a voltage, which only a solve can give.
-void FullSolve::centre_taps(std::span<const std::pair<BranchIndex, Complex>> inner_factors) {
-  constexpr double shown_redundancy = 0.99;  // The readings then give the tap, and the weak row does nothing.
-  for (const auto& [branch, factor] : inner_factors) {
-    const RowIndex row = layout_.rows->weak_row(branch);
-    const Complex from_pu = solution_->voltages_pu[layout_.branches[branch].from];
-    const NodeIndex inner = layout_.rows->from_node(branch);
-    const bool is_seen_at_from =
-        solution_->variances[layout_.branches[branch].from] < solution_->variances[inner];
-    const Complex value_pu =
-        (factor - 1.0) * (is_seen_at_from ? from_pu : solution_->voltages_pu[inner] / factor);
-    if (solution_->redundancies[row] > shown_redundancy || std::isnan(value_pu.real())) continue;
-    problem_.values_pu[row] = value_pu;
-    changed_[row] = 1;
-    taps_are_held_ = true;
-  }
-  if (taps_are_held_) solve_problem();
+  fit_.weigh(values_pu, selection);
+  fit_.solve(values_pu, selection);
 }
 
 // How a channel that was left out compares with what the rest says of it.
@@ -399,27 +340,23 @@ void FullSolve::find_suspects(int round) {
   const bool is_plot = neighbour_test_.found_a_plot();
   if (!is_plot) test();
   const double turn_min_pu = is_plot || suspects_->empty() ? held_turn_min_pu : 0;
-  const std::vector<BranchIndex> held = impossible_moves_.find(*solution_, turn_min_pu);
-  if (!held.empty()) {
-    for (const BranchIndex branch : held) changed_[layout_.rows->weak_row(branch)] = 1;
-    impossible_moves_.hold(held, *solution_, problem_);
-    taps_are_held_ = true;
-    solve_problem();
-  }
-  if (is_plot || !held.empty()) test();
+  if (fit_.hold_impossible_moves(turn_min_pu) || is_plot) test();
 }
 
 void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quarantined,
                       const UsualSteps& usual, Selection& selection) {
   changes_when_weighed_ = selection.changes();
-  // Where the tests took nothing out last time, the solve needn't wait to hear that they don't this time.
-  const bool beside = nothing_taken_out_ && team_.threads() > 1;
-  weigh(values_pu, selection);
-  team_.run(beside ? 2 : 1, [&](int task) {
-    if (task == 0 && beside) {
-      solve_problem();
-    } else {
+  fit_.weigh(values_pu, selection);
+  std::optional<Selection> weighed;
+  if (team_.threads() > 1) weighed = selection;
+  std::atomic<bool> is_tested = false;
+  team_.run(weighed ? 2 : 1, [&](int task) {
+    if (task == 0) {
       neighbour_test_.among_all(problem_, usual, quarantined, selection);
+      is_tested = true;
+    } else if (!is_tested) {
+      const Team::Urgency urgency(nothing_taken_out_);  // With nobody to take out, the test is soon over.
+      fit_.guess_ahead(values_pu, std::move(*weighed));
     }
   });
   for (const BranchIndex branch : quarantined.open_branches) {
@@ -441,8 +378,7 @@ void FullSolve::solve_first(std::span<const Complex> values_pu, SignedSolve* fin
       anchor->undisputed(selection);
       return;
     }
-    if (!nothing_taken_out_) solve_again(values_pu, selection);
-    if (!is_solved_) solve_problem();
+    fit_.solve_first(values_pu, selection);
     find_suspects(0);
   });
 }
@@ -450,7 +386,7 @@ void FullSolve::solve_first(std::span<const Complex> values_pu, SignedSolve* fin
 void FullSolve::finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection) {
   convicted_ = {};
   blame_in_rounds(values_pu, anchor, selection);
-  if (taps_are_held_) solve_again(values_pu, selection);
+  if (fit_.holds_taps()) solve_again(values_pu, selection);
 }
 
 std::vector<ChannelIndex> FullSolve::find_fringes(const UsualSteps& usual, const SignedState& signed_state,

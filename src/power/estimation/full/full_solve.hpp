@@ -1,6 +1,6 @@
 #pragma once
 
-#include "estimation/full/impossible_moves.hpp"
+#include "estimation/full/fit.hpp"
 #include "estimation/screening/fringe.hpp"
 #include "estimation/signed/signed_solve.hpp"
 #include "estimation/signed/signed_state.hpp"
@@ -26,10 +26,14 @@ class FullSolve {
                                          const Selection& selection);
   // Both without tests. The second is for the values of the last solve.
   void solve(std::span<const Complex> values_pu, const Selection& selection);
-  void solve_again(std::span<const Complex> values_pu, const Selection& selection);
+  void solve_again(std::span<const Complex> values_pu, const Selection& selection) {
+    fit_.solve(values_pu, selection);
+  }
   // Solves once more, with these taps where the operator has them unless readings show otherwise. Any later
   // solve undoes that.
-  void centre_taps(std::span<const std::pair<BranchIndex, Complex>> inner_factors);
+  void centre_taps(std::span<const std::pair<BranchIndex, Complex>> inner_factors) {
+    fit_.centre_taps(inner_factors);
+  }
 
   [[nodiscard]] const solver::Problem& problem() const { return problem_; }
   [[nodiscard]] const solver::Solution& solution() const { return *solution_; }
@@ -51,9 +55,6 @@ class FullSolve {
     double score = 0;
   };
 
-  void weigh(std::span<const Complex> values_pu, const Selection& selection);
-  void reweigh(std::span<const Complex> values_pu, const Selection& selection);
-  void solve_problem();
   void find_suspects(int round);
   void blame_in_rounds(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
   bool blame_odd_currents(const ResidualTest::Suspect& suspect, Selection& selection) const;
@@ -79,17 +80,13 @@ class FullSolve {
   const Layout& layout_;
   Team& team_;
   double model_error_;
-  Weights weights_;
-  solver::Problem problem_;
-  Flags changed_;           // By row: since the last solve.
-  bool is_solved_ = false;  // The solver last saw problem_, but for those.
-  solver::Solver solver_;
-  const solver::Solution* solution_ = nullptr;
+  Fit fit_;
+  const solver::Problem& problem_ = fit_.problem();
+  const solver::Solver& solver_ = fit_.solver();
+  const solver::Solution* solution_ = &fit_.solution();
   NeighbourTest neighbour_test_;
   ResidualTest residual_test_;
-  ImpossibleMoves impossible_moves_;
   Fringe fringe_;
-  bool taps_are_held_ = false;  // In problem_: for the tests, or by centre_taps().
   const std::vector<ResidualTest::Suspect>* suspects_ = nullptr;  // Of the last solve.
   Culprits convicted_;
   int changes_when_weighed_ = 0;

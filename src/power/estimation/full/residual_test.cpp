@@ -37,7 +37,7 @@ ResidualTest::ResidualTest(const Layout& layout, Team& team, const Taps* taps)
     const Meter& meter = layout.meters[currents.front()];
     const double own_share = alarm_score * meter.variance_relative;
     const double most = own_share < 1 ? alarm_score * meter.variance_fixed / (1 - own_share) : solver::absent;
-    twice_metered_.push_back({currents.front(), static_cast<float>(1.01 * most)});
+    twice_metered_.push_back({{currents.front(), currents.back()}, static_cast<float>(1.01 * most)});
   }
 }
 
@@ -79,6 +79,19 @@ void ResidualTest::score_station(StationIndex station, const solver::Problem& pr
   if (worst >= 0) found.push_back({worst, square(across) / weight + (alarm_score - turn_score), true});
 }
 
+// Most branches are cleared by their two rows alone: by Cauchy and Schwarz, the flow can't explain more of
+// the residuals than all.
+bool ResidualTest::may_fail_as_idle(const TwiceMetered& branch, const solver::Problem& problem,
+                                    const solver::Solution& solution) {
+  const auto [first, second] = branch.currents;
+  if (solution.used[first] == 0 || solution.used[second] == 0 ||
+      std::norm(problem.values_pu[first]) > branch.idle_squared_max)
+    return false;
+  const double all = std::norm(solution.residuals_pu[first]) / problem.variances[first] +
+                     std::norm(solution.residuals_pu[second]) / problem.variances[second];
+  return all > candidate_score * (solution.redundancies[first] + solution.redundancies[second] - 1);
+}
+
 void ResidualTest::score_idle_branch(BranchIndex branch, const solver::Problem& problem,
                                      const solver::Solution& solution, std::vector<Suspect>& found) const {
   const auto currents = layout_.currents_on[branch];
@@ -96,7 +109,7 @@ void ResidualTest::score_idle_branch(BranchIndex branch, const solver::Problem& 
 // A weak row is never taken out. If it fails as it would with the tap beyond its range, the branch is the
 // suspect. A miss that no tap could make is left to the rows that show it.
 void ResidualTest::score_tap_changer(BranchIndex branch, const solver::Problem& problem,
-                                     const solver::Solution& solution) {
+                                     const solver::Solution& solution, std::vector<Suspect>& found) const {
   const RowIndex weak_row = layout_.rows->weak_row(branch);
   const double score = residual_score(problem, solution, weak_row);
   if (score <= candidate_score) return;
@@ -110,7 +123,7 @@ void ResidualTest::score_tap_changer(BranchIndex branch, const solver::Problem& 
               {layout_.rows->zero_injection_row(model.from), layout_.rows->zero_injection_row(model.to)});
   const auto used =
       std::ranges::find_if(rows, [&](RowIndex row) { return row >= 0 && solution.used[row] != 0; });
-  if (used != rows.end()) candidates_.push_back({*used, score, false, branch});
+  if (used != rows.end()) found.push_back({*used, score, false, branch});
 }
 
 // Weak rows are assumptions, and no number of them may outvote a reading. This clears a voltage whose
@@ -209,32 +222,41 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
   for (const BusIndex bus : shadowed_) shadows_[bus] = 0;
   shadowed_.clear();
   blamed_.clear();
-  gather(team_, static_cast<int>(layout_.model->stations.size()), 400, candidates_,
-         [&](StationIndex station, std::vector<Suspect>& found) {
-           score_station(station, problem, solution, found);
-         });
-  for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row) {
-    const double score = residual_score(problem, solution, row);
-    if (score > candidate_score) candidates_.push_back({row, score});
-  }
+  std::vector<Suspect> balances;
+  std::vector<Suspect> tap_changers;
+  team_.run(3, [&](int task) {
+    if (task == 0) {
+      gather(team_, static_cast<int>(layout_.model->stations.size()), 256, candidates_,
+             [&](StationIndex station, std::vector<Suspect>& found) {
+               score_station(station, problem, solution, found);
+             });
+    } else if (task == 1) {
+      for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row) {
+        const double score = residual_score(problem, solution, row);
+        if (score > candidate_score) balances.push_back({row, score});
+      }
+    } else {
+      for (const solver::InnerNode& inner : layout_.rows->inner_nodes())
+        score_tap_changer(inner.branch, problem, solution, tap_changers);
+    }
+  });
+  candidates_.insert(candidates_.end(), balances.begin(), balances.end());
   allow_for_shared_errors(problem, solution, solver);
   std::erase_if(candidates_,
                 [&](const Suspect& one) { return is_explained_by_taps(one, problem, solution, solver); });
-  for (const solver::InnerNode& inner : layout_.rows->inner_nodes())
-    score_tap_changer(inner.branch, problem, solution);
+  candidates_.insert(candidates_.end(), tap_changers.begin(), tap_changers.end());
   if (!candidates_.empty()) {
     std::vector<Suspect> idle;
     team_.run(taps_ != nullptr ? 2 : 1, [&](int task) {
       if (task == 0) {
-        return gather(
-            team_, static_cast<int>(twice_metered_.size()), 1024, idle,
-            [&](int at, std::vector<Suspect>& found) {
-              const auto [current, idle_squared_max] = twice_metered_[at];
-              if (solution.used[current] != 0 && std::norm(problem.values_pu[current]) <= idle_squared_max)
-                score_idle_branch(layout_.places[current], problem, solution, found);
-            });
+        return gather(team_, static_cast<int>(twice_metered_.size()), 1024, idle,
+                      [&](int at, std::vector<Suspect>& found) {
+                        if (may_fail_as_idle(twice_metered_[at], problem, solution))
+                          score_idle_branch(layout_.places[twice_metered_[at].currents[0]], problem, solution,
+                                            found);
+                      });
       }
-      for (const Taps::Move& move : taps_->moves(problem, solution, solver, candidate_score))
+      for (const Taps::Move& move : taps_->moves(problem, solution, solver, candidate_score, team_))
         candidates_.push_back({move.row, move.score + (alarm_score - turn_score), false, move.branch});
     });
     candidates_.insert(candidates_.end(), idle.begin(), idle.end());

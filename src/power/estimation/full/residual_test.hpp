@@ -38,24 +38,25 @@ class ResidualTest {
   void blame_row(const Suspect& suspect, Standing standing, Reason reason, Selection& selection) const;
 
  private:
+  struct TwiceMetered {
+    std::array<ChannelIndex, 2> currents;
+    float idle_squared_max;  // If the first's |z|² is any larger, it doesn't read as nothing.
+  };
+
+  [[nodiscard]] static bool may_fail_as_idle(const TwiceMetered& branch, const solver::Problem& problem,
+                                             const solver::Solution& solution);
   void score_station(StationIndex station, const solver::Problem& problem, const solver::Solution& solution,
                      std::vector<Suspect>& found) const;
   void score_idle_branch(BranchIndex branch, const solver::Problem& problem, const solver::Solution& solution,
                          std::vector<Suspect>& found) const;
-  void score_tap_changer(BranchIndex branch, const solver::Problem& problem,
-                         const solver::Solution& solution);
+  void score_tap_changer(BranchIndex branch, const solver::Problem& problem, const solver::Solution& solution,
+                         std::vector<Suspect>& found) const;
   [[nodiscard]] bool is_explained_by_taps(const Suspect& suspect, const solver::Problem& problem,
                                           const solver::Solution& solution,
                                           const solver::Solver& solver) const;
   void allow_for_shared_errors(const solver::Problem& problem, const solver::Solution& solution,
                                const solver::Solver& solver);
   void cast_shadow(RowIndex row, double level, int full_hops, int hops_max);
-
-  // A branch's first current of two. If its |z|² is any larger, it doesn't read as nothing.
-  struct TwiceMetered {
-    ChannelIndex current;
-    float idle_squared_max;
-  };
 
   const Layout& layout_;
   std::vector<TwiceMetered> twice_metered_;

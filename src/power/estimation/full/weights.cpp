@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "estimation/limits.hpp"
 
@@ -188,7 +189,7 @@ void Weights::fill_balances(const Selection& selection, solver::Problem& problem
   }
 }
 
-[[gnu::flatten]] void Weights::update(const Selection& selection, std::span<const Complex> values_pu,
+[[gnu::flatten]] bool Weights::update(const Selection& selection, std::span<const Complex> values_pu,
                                       solver::Problem& problem, Flags& changed) {
   const auto for_each_marked = [](const Flags& marks, const auto& visit) {
     solver::for_each_set(std::as_bytes(std::span(marks)), visit);
@@ -201,9 +202,17 @@ void Weights::fill_balances(const Selection& selection, solver::Problem& problem
     for (const std::int32_t balance : lines_[branch].balances) balances[balance] = 1;
     balances[balance_count] = 0;
   };
+  bool any = false;
+  // A value changes only as its row comes or goes, and its variance then does too.
+  const auto note = [&](RowIndex row, double variance_before) {
+    if (problem.variances[row] == variance_before) return;
+    changed[row] = 1;
+    any = true;
+  };
   const auto refill = [&](ChannelIndex channel) {
+    const double before = problem.variances[channel];
     fill_channels(selection, values_pu, problem, channel, channel + 1);
-    changed[channel] = 1;
+    note(channel, before);
   };
 
   std::swap(in_use_, was_in_use_);
@@ -234,14 +243,16 @@ void Weights::fill_balances(const Selection& selection, solver::Problem& problem
   });
   for_each_marked(branches, [&](BranchIndex branch) {
     measure_branches(selection, values_pu, branch, branch + 1);
-    problem.branch_open[branch] = open_[branch + 1];
+    any |= std::exchange(problem.branch_open[branch], open_[branch + 1]) != open_[branch + 1];
     for (int at = first_current_[branch]; at < first_current_[branch + 1]; ++at) refill(currents_[at].first);
     mark_ends(branch);
   });
   for_each_marked(balances, [&](int balance) {
+    const double before = problem.variances[channels + balance];
     fill_balances(selection, problem, balance, balance + 1);
-    changed[channels + balance] = 1;
+    note(channels + balance, before);
   });
+  return any;
 }
 
 solver::Problem usual_problem(const Layout& layout, double model_error) {

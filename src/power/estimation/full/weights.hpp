@@ -41,8 +41,8 @@ class Weights {
   void fill(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem) const;
 
   // After measure_flows and fill alone: does both again for another selection, and marks the rows of
-  // `problem` that it has written. It works only round what differs.
-  void update(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem,
+  // `problem` that change. It works only round what differs. False if the problem stays as it was.
+  bool update(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem,
               Flags& changed);
 
  private:

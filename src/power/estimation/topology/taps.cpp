@@ -5,6 +5,7 @@
 
 #include "estimation/full/shared_errors.hpp"
 #include "estimation/full/weights.hpp"
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 #include "solver/observability.hpp"
 
@@ -216,8 +217,8 @@ double Taps::shared_variance(const Transformer& used, const solver::Problem& pro
 // The case's flows give a first score. But a move on a stiff transformer makes the flows round it many times
 // those, and a sound one nearby can then outscore it. So the best are scored again by this very solve.
 std::vector<Taps::Move> Taps::moves(const solver::Problem& problem, const solver::Solution& solution,
-                                    const solver::Solver& solver, double score_min) const {
-  constexpr std::size_t rescored_max = 24;
+                                    const solver::Solver& solver, double score_min, Team& team) const {
+  constexpr int rescored_max = 24;
   struct Candidate {
     const Transformer* transformer;
     RowIndex row;
@@ -225,39 +226,42 @@ std::vector<Taps::Move> Taps::moves(const solver::Problem& problem, const solver
     double information;
   };
   std::vector<Candidate> candidates;
-  for (const Transformer& transformer : transformers_) {
-    if (problem.branch_open[transformer.branch] != 0) continue;
-    RowIndex first_row = 0;
-    Complex pull;
-    double weight = 0;
-    for (const auto& [row, per_move] : transformer.misses) {
-      if (solution.used[row] == 0) continue;
-      pull += std::conj(per_move) * solution.residuals_pu[row] / problem.variances[row];
-      if (weight == 0) first_row = row;
-      weight += std::norm(per_move) / problem.variances[row];
-    }
-    // Smaller flows than the case's have smaller errors, and tell more.
-    const double information = transformer.information * std::max(1.0, weight / transformer.weight);
-    if (std::norm(pull) >= score_min * information)
-      candidates.push_back({&transformer, first_row, pull, information});
-  }
+  gather(team, static_cast<int>(transformers_.size()), 512, candidates,
+         [&](int at, std::vector<Candidate>& found) {
+           const Transformer& transformer = transformers_[at];
+           if (problem.branch_open[transformer.branch] != 0) return;
+           RowIndex first_row = 0;
+           Complex pull;
+           double weight = 0;
+           for (const auto& [row, per_move] : transformer.misses) {
+             if (solution.used[row] == 0) continue;
+             pull += std::conj(per_move) * solution.residuals_pu[row] / problem.variances[row];
+             if (weight == 0) first_row = row;
+             weight += std::norm(per_move) / problem.variances[row];
+           }
+           // Smaller flows than the case's have smaller errors, and tell more.
+           const double information = transformer.information * std::max(1.0, weight / transformer.weight);
+           if (std::norm(pull) >= score_min * information)
+             found.push_back({&transformer, first_row, pull, information});
+         });
   std::ranges::stable_sort(candidates, std::greater(),
                            [](const Candidate& one) { return std::norm(one.pull) / one.information; });
 
-  std::vector<Move> found;
-  for (std::size_t rank = 0; auto& [transformer, row, pull, usual] : candidates) {
-    const bool is_rescored = rank++ < rescored_max;
+  std::vector<Move> moved;
+  gather(team, static_cast<int>(candidates.size()), 1, moved, [&](int rank, std::vector<Move>& found) {
+    const auto& [transformer, row, pull, usual] = candidates[rank];
+    const bool is_rescored = rank < rescored_max;
     const Transformer used = is_rescored ? as_solved(*transformer, problem, solution, solver) : Transformer{};
     const double information = is_rescored ? used.information : usual;
     const Complex voltage = solution.voltages_pu[layout_.branches[transformer->branch].from];
     const double size = (pull / voltage).real() / information;
     double score = square(size) * std::norm(voltage) * information;
-    if (!(std::abs(size) > tap_move_min && std::abs(size) < tap_move_max && score > score_min)) continue;
+    if (!(std::abs(size) > tap_move_min && std::abs(size) < tap_move_max && score > score_min)) return;
     if (is_rescored && has_shared_errors(layout_))
       score /= 1 + shared_variance(used, problem, solution, solver) / information;
     if (score > score_min) found.push_back({transformer->branch, row, score});
-  }
-  return found;
+  });
+  return moved;
 }
 
 // As other rows go missing, a transformer's share in the bus grows as the bus's variance does, up to the

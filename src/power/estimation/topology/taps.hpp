@@ -27,7 +27,7 @@ class Taps {
   // The transformers whose tap would account for at least so much of the residuals. One move spoils the
   // currents and zero injections at both ends alike, so that they vouch for each other and none scores high.
   [[nodiscard]] std::vector<Move> moves(const solver::Problem& problem, const solver::Solution& solution,
-                                        const solver::Solver& solver, double score_min) const;
+                                        const solver::Solver& solver, double score_min, Team& team) const;
 
   [[nodiscard]] double sigma_with_taps(BusIndex bus, const solver::Solution& full) const;
 
