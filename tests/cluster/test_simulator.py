@@ -56,6 +56,22 @@ def test_parts_play_one_world_and_record_every_frame(idle_cluster: Cluster, tmp_
         assert stations[0] ^ stations[1] == {int(row["station"]) for row in csv.DictReader(table)}
 
 
+def test_three_phase_stations_send_wide_frames_of_the_same_truth(make_cluster) -> None:
+    cluster = make_cluster("--three-phase", "--rate", 10)
+    cluster.up()
+    cluster.simulate()
+    cluster.wait_ready()
+    estimate = cluster.watch().next(lambda record: record["counts"]["unobservable"] == 0)
+    assert_true(cluster, estimate)
+    assert not [one for one in estimate["measurements"] if one["verdict"] == "excluded"]
+    span = "--from=-5s", "--to=now", "--stations", 1
+    table = wait_for(lambda: list(csv.DictReader(io.StringIO(
+        cluster.run("export", *span, "--format", "signals", check=False).stdout))), "saved frames")
+    phasors = {row["signal"] for row in table if row["kind"] == "phasor"}
+    with (cluster.folder / "channels.csv").open() as channels:
+        assert len(phasors) == 6 * sum(row["station"] == "1" for row in csv.DictReader(channels))
+
+
 def test_a_disturbance_changes_the_truth_that_estimates_follow(cluster: Cluster) -> None:
     watch = cluster.watch()
     announced = re.search(r"at (\S+Z): line-trip of (\d+)-(\d+)", cluster.run("disturb", "line-trip").stdout)

@@ -19,6 +19,7 @@ void add_site_options(CLI::App& app, operations::InitOptions& options) {
   app.add_option("--signed-share", options.signed_share, "Share of the placed stations that sign (0.1)")
       ->check(CLI::Range(0.0, 1.0));
   app.add_flag("--substations", options.substations, "Make up bus bars and switches for a trial grid");
+  app.add_flag("--three-phase", options.three_phase, "Placed stations send three phases, as real PMUs do");
   app.add_flag("--mac", options.mac, "Signed stations use the keyed MAC in place of Ed25519");
   app.add_option("--paths", options.paths, "Concentrators that each station streams to (2)")
       ->check(CLI::Range(1, 2));

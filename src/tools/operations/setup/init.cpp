@@ -4,6 +4,7 @@
 
 #include "base/file_system_sync.hpp"
 #include "cells/cut.hpp"
+#include "frames/signal_names.hpp"
 #include "grid/case_report.hpp"
 #include "grid/generator.hpp"
 #include "grid/model_tables.hpp"
@@ -73,6 +74,12 @@ grid::Model make_model(const InitOptions& options, std::vector<std::string>& not
                                                       .seed = options.settings.seed})
           : grid::read_model(std::move(network), {options.stations, options.channels, options.breakers,
                                                   options.limits, options.ranges});
+  if (options.three_phase && !options.stations.empty())
+    throw Error("--three-phase is for placed stations: in your own table, name a channel as VA + VB + VC");
+  for (grid::Channel& channel : model.channels) {
+    if (options.three_phase)
+      channel.name = fmt::format("{0}A{1}{0}B{1}{0}C", channel.name, frames::phase_separator);
+  }
   require_no_sums(model);
   if (!options.limits.empty() && options.stations.empty()) grid::read_limits(options.limits, model);
   cells::cut_into_cells(model.network, cell_count(options, model));

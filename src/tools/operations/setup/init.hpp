@@ -10,6 +10,7 @@ struct InitOptions {
   std::filesystem::path folder;
   int buses = 2'000;  // Of the generated grid, if no case is given.
   std::filesystem::path grid;
+  bool three_phase = false;  // The stations that it places send their phases.
   bool substations = false;  // Makes up nodes and switches for the grid.
   std::filesystem::path stations;
   std::filesystem::path channels;

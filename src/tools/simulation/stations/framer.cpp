@@ -1,13 +1,17 @@
 #include "simulation/stations/framer.hpp"
 
 #include <map>
+#include <ranges>
 
+#include "frames/signal_names.hpp"
 #include "grid/base_values.hpp"
+#include "simulation/world/dice.hpp"
 
 namespace meridian::simulation {
 namespace {
 
 constexpr std::size_t word_bits = 16;
+constexpr std::size_t other_phasors = 5;
 constexpr std::size_t cfg2_name_bytes = 16;
 constexpr std::uint32_t time_base = 1'000'000;
 
@@ -35,6 +39,39 @@ void add_summed_phasors(std::span<const grid::Channel> channels, c37118::Pmu& pm
   }
 }
 
+// Phase A takes the channel's own place. Gives the channels that have phases.
+std::vector<std::size_t> add_phases(std::span<const grid::Channel> channels, c37118::Pmu& pmu) {
+  std::vector<std::size_t> found;
+  for (std::size_t i = 0; i < channels.size(); ++i) {
+    std::vector<std::string> phases;
+    for (const auto part : std::views::split(channels[i].name, frames::phase_separator))
+      phases.emplace_back(part.begin(), part.end());
+    if (phases.size() != 3 || !channels[i].terms.empty()) continue;
+    found.push_back(i);
+    pmu.phasors[i].name = phases[0];
+    const bool is_current = pmu.phasors[i].is_current;
+    for (const std::string& name : {phases[1], phases[2], fmt::format("POS {}", i), fmt::format("NEG {}", i),
+                                    fmt::format("ZERO {}", i)})
+      pmu.phasors.push_back({name, is_current});
+  }
+  return found;
+}
+
+// Each phase has noise of its own, which leaves their positive sequence as it is.
+void spread_over_phases(Complex& phase_a, std::span<Complex, other_phasors> others, Dice dice) {
+  constexpr double unbalance = 0.003, noise = 0.002;
+  constexpr Complex ahead(-0.5, std::numbers::sqrt3 / 2), behind(-0.5, -std::numbers::sqrt3 / 2);
+  const auto share = [&](int sequence) {
+    return Complex(unbalance + dice(sequence, 0).between(-noise, noise),
+                   dice(sequence, 1).between(-noise, noise));
+  };
+  const Complex positive = phase_a, negative = positive * share(2), zero = positive * share(0);
+  phase_a = positive + negative + zero;
+  std::ranges::copy(std::array{positive * behind + negative * ahead + zero,
+                               positive * ahead + negative * behind + zero, positive, negative, zero},
+                    others.begin());
+}
+
 }  // namespace
 
 Framer::Framer(const World& world, grid::StationIndex station) : rate_(world.rate()) {
@@ -52,6 +89,7 @@ Framer::Framer(const World& world, grid::StationIndex station) : rate_(world.rat
   }
   add_summed_phasors(std::span(model.channels).subspan(spec.first_channel, spec.channel_count), pmu,
                      from_per_unit_);
+  three_phase_ = add_phases(std::span(model.channels).subspan(spec.first_channel, spec.channel_count), pmu);
   for (const auto& phasor : pmu.phasors) longest_name = std::max(longest_name, phasor.name.size());
   for (const grid::BreakerIndex index : world.breakers_of(station)) {
     const grid::Breaker& breaker = model.breakers[index];
@@ -77,6 +115,12 @@ ByteView Framer::frame(const Report& report) const {
   for (std::size_t i = 0; i < from_per_unit_.size(); ++i)
     block.phasors[i] = report.values_pu[i] * from_per_unit_[i];
   block.phasors.resize(configuration_->pmu().phasors.size());
+  std::span<Complex> others = std::span(block.phasors).last(other_phasors * three_phase_.size());
+  for (const std::size_t channel : three_phase_) {
+    spread_over_phases(block.phasors[channel], others.first<other_phasors>(),
+                       Dice(configuration_->pmu().id)(report.stamp, channel));
+    others = others.subspan(other_phasors);
+  }
   block.digitals.assign((closed_when_.size() + word_bits - 1) / word_bits, 0);
   for (std::size_t i = 0; i < closed_when_.size(); ++i) {
     if (report.closed[i] == closed_when_[i]) block.digitals[i / word_bits] |= 1U << i % word_bits;

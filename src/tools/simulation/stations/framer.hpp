@@ -8,7 +8,8 @@
 namespace meridian::simulation {
 
 // Turns one station's reports into the C37.118 frames that a real device would send: float phasors in volts
-// and amperes, and a digital bit for each breaker.
+// and amperes, and a digital bit for each breaker. A channel that is named as three phases has those, and the
+// device's own three sequences beside them.
 class Framer {
  public:
   Framer(const World& world, grid::StationIndex station);
@@ -23,8 +24,9 @@ class Framer {
  private:
   SlotRate rate_;
   frames::ConfigurationPtr configuration_;
-  std::vector<Complex> from_per_unit_;  // By channel.
-  std::vector<bool> closed_when_;       // By breaker.
+  std::vector<Complex> from_per_unit_;    // By channel.
+  std::vector<std::size_t> three_phase_;  // Channels. Their other five phasors end the frame, in this order.
+  std::vector<bool> closed_when_;         // By breaker.
 };
 
 }  // namespace meridian::simulation
