@@ -293,10 +293,9 @@ TEST(Solver, GivesTheSameBitsWhenItFactorsOnlyWhatChanged) {
       changed[row] = 1;
       if (round % 5 == 0) problem.values_pu[row] += 0.01;
       if (round % 5 == 1) problem.variances[row] *= 2;
-      for (auto gone = row; round % 5 == 2 && gone < std::min(row + 8, changed.size()); ++gone) {
-        problem.variances[gone] = absent;
-        changed[gone] = 1;
-      }
+      if (round % 5 == 2)
+        std::fill_n(&problem.variances[row], std::min<std::size_t>(8, problem.variances.size() - row),
+                    absent);
       if (round % 5 == 3) problem.branch_open[random() % problem.branch_open.size()] ^= 1;
       if (round % 10 == 4) again.solve(problem, Want::voltages_only);
       if (round % 7 == 0) again.solve_again(problem, changed, Want::factor_only);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <utility>
 
 #include "base/error.hpp"
 #include "solver/equations.hpp"
@@ -45,7 +44,6 @@ void find_numbers(const double* __restrict variances, const Complex* values, int
 struct Solver::Parts {
   RowsPtr rows;
   Team& team;
-  Flags subset;  // By row.
   std::vector<Stretch> stretches;
   Observability observability;
   // Which of the two serves depends on the problem alone, so the answer doesn't depend on history.
@@ -53,8 +51,8 @@ struct Solver::Parts {
   std::optional<NormalEquations> usual_equations;  // Without the dormant rows, if those are many.
   std::vector<RowIndex> dormant;
   NormalEquations* equations = &all_equations;
-  Flags present;             // By row.
-  bool dropped_rows = true;  // `present` lacks some of the last problem's, or there has been none.
+  Flags present;              // By row.
+  bool dropped_rows = false;  // From `present`, for the trouble that they gave.
   Solution solution;
   Solution aside;
   bool aside_dropped_rows = false;
@@ -66,7 +64,6 @@ struct Solver::Parts {
         all_equations(rows, options, team),
         present(rows->size()) {
     options.subset.resize(rows->size(), 1);
-    subset = options.subset;
     const auto subset_size = std::ranges::count(options.subset, 1);
     for (RowIndex row = 0; row < rows->size(); ++row) {
       if (options.subset[row] != 0) add_to_stretches(row);
@@ -104,21 +101,15 @@ struct Solver::Parts {
     ++stretches.back().size;
   }
 
-  void find_present(const Problem& problem, Stretch stretch) {
-    find_numbers(&problem.variances[stretch.first], &problem.values_pu[stretch.first], stretch.size,
-                 stretch.first < rows->channel_count() ? channel_variance_min : 0, &present[stretch.first]);
-  }
-
-  void find_present(const Problem& problem, FlagsView changed) {
-    if (!std::exchange(dropped_rows, false) && !changed.empty()) {
-      return for_each_set(std::as_bytes(changed.first(rows->size())), [&](RowIndex row) {
-        if (subset[row] != 0) find_present(problem, Stretch{row, 1});
-      });
-    }
-    team.run_ranges(static_cast<int>(stretches.size()), 128, [&](int begin, int end) {
+  void find_present(const Problem& problem) {
+    dropped_rows = false;
+    const auto count = static_cast<int>(stretches.size());
+    team.run_ranges(count, 128, [&](int begin, int end) {
       with_quads(widest_vectors(), [&]<class>() {
-        for (const Stretch stretch : std::span(stretches).subspan(begin, end - begin))
-          find_present(problem, stretch);
+        for (const auto [first, size] : std::span(stretches).subspan(begin, end - begin)) {
+          find_numbers(&problem.variances[first], &problem.values_pu[first], size,
+                       first < rows->channel_count() ? channel_variance_min : 0, &present[first]);
+        }
       });
     });
   }
@@ -166,7 +157,7 @@ const Solution& Solver::Parts::solve(const Problem& problem, Want want, FlagsVie
                  problem.variances.size() == problem.values_pu.size());
   const Team::Standby standby(team);
   solution.in_doubt.clear();
-  find_present(problem, changed);
+  find_present(problem);
   if (want == Want::voltages_only) {
     observe(problem);
     equations->solve_roughly({problem, solution.used, observability.free_buses()}, solution.voltages_pu);

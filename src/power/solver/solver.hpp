@@ -83,8 +83,9 @@ class Solver {
 
   // The result, and what the members below say, last until the next call.
   const Solution& solve(const Problem& problem, Want want = Want::everything);
-  // The same, where `changed` marks the rows that may differ from the last call's. Only the parts of the
-  // elimination tree that have a row that differs, and those above them, are assembled and factored again.
+  // The same, where `changed` marks the rows whose numbers may differ from the last call's. It finds those
+  // that have come or gone by itself. Only the parts of the elimination tree that have a row that differs,
+  // and those above them, are assembled and factored again.
   const Solution& solve_again(const Problem& problem, FlagsView changed, Want want = Want::everything);
 
   [[nodiscard]] const Solution& solution() const;
