@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/team.hpp"
+#include "solver/memory.hpp"
 
 namespace meridian::estimation {
 
@@ -28,11 +29,22 @@ void gather(Team& team, int size, int grain, std::vector<Item>& found, const Exa
   std::vector<std::vector<Item>> lists(size / grain + 1);
   team.run_ranges(size, grain, [&](int begin, int end) {
     std::vector<Item> list;
-    list.reserve(end - begin);
     for (int index = begin; index < end; ++index) examine(index, list);
     if (!list.empty()) lists[begin / grain] = std::move(list);
   });
   for (const std::vector<Item>& list : lists) found.insert(found.end(), list.begin(), list.end());
+}
+
+// Keeps the indices that pass, in their order. The entries of `tables` are fetched ahead of the test.
+template <class Test>
+void sift(Team& team, std::span<const std::int32_t> indices, int grain, std::vector<std::int32_t>& kept,
+          const Test& passes, const auto&... tables) {
+  constexpr std::size_t ahead = 12;
+  gather(team, static_cast<int>(indices.size()), grain, kept,
+         [&](std::size_t at, std::vector<std::int32_t>& found) {
+           (solver::prefetch(tables.data(), indices[std::min(at + ahead, indices.size() - 1)]), ...);
+           if (passes(indices[at])) found.push_back(indices[at]);
+         });
 }
 
 // A list that is offered items and keeps some, with no branch to mispredict. Its memory serves again.

@@ -1,5 +1,6 @@
 #include "estimation/memory/frozen_readings.hpp"
 
+#include "estimation/gather.hpp"
 #include "estimation/signed/signed_state.hpp"
 
 namespace meridian::estimation {
@@ -37,14 +38,11 @@ bool FrozenReadings::has_thawed(ChannelIndex channel, Instant time, Complex valu
 
 std::vector<FrozenChannel> FrozenReadings::find(const Readings& readings, std::span<const Complex> values_pu,
                                                 const Selection& delivered,
-                                                std::span<const FrozenChannel> recalled) const {
+                                                std::span<const FrozenChannel> recalled, Team& team) const {
   const auto has_lasted = [&](ChannelIndex channel) {
     return readings.time - watches_[channel].changed >= rounded_repeat_max;
   };
-  std::vector<ChannelIndex> still;
-  Motion all;
-  Motion among_signed;
-  for (StationIndex station = 0; station < std::ssize(readings.stations); ++station) {
+  const auto motion_of = [&](StationIndex station, std::vector<ChannelIndex>& still) {
     Motion own;
     for (auto [channel, last] = layout_.channels_of(station); channel < last; ++channel) {
       const Watch& watch = watches_[channel];
@@ -62,8 +60,17 @@ std::vector<FrozenChannel> FrozenReadings::find(const Readings& readings, std::s
       still.push_back(channel);
       ++own.still;
     }
-    all.add(own);
-    if (layout_.is_signed(station)) among_signed.add(own);
+    return own;
+  };
+  std::vector<Motion> motions(readings.stations.size());
+  std::vector<ChannelIndex> still;
+  gather(team, static_cast<int>(motions.size()), 400, still,
+         [&](StationIndex station, auto& found) { motions[station] = motion_of(station, found); });
+  Motion all;
+  Motion among_signed;
+  for (StationIndex station = 0; station < std::ssize(motions) && !still.empty(); ++station) {
+    all.add(motions[station]);
+    if (layout_.is_signed(station)) among_signed.add(motions[station]);
   }
 
   // Computed readings stand still with nothing wrong. So a channel is frozen only if it used to move, or

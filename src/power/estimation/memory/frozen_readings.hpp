@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "base/team.hpp"
 #include "base/time.hpp"
 #include "estimation/readings.hpp"
 #include "estimation/selection.hpp"
@@ -25,7 +26,7 @@ class FrozenReadings {
   // Leaves the memory as it is. `recalled` are those that other estimates have named.
   [[nodiscard]] std::vector<FrozenChannel> find(const Readings& readings, std::span<const Complex> values_pu,
                                                 const Selection& delivered,
-                                                std::span<const FrozenChannel> recalled) const;
+                                                std::span<const FrozenChannel> recalled, Team& team) const;
   // Only for a timestamp later than all before it.
   void remember(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
                 std::span<const FrozenChannel> found);

@@ -62,13 +62,23 @@ void Check::read_channels(const Readings& readings, Remembered remembered, Posit
   take_positions(std::move(positions));
   delivered_ = untouched_;
   intake_.take(readings, delivered_);
-  exclude_mute_stations(layout_, intake_.values_pu(), intake_.small_currents(), delivered_);
-  const auto find_lost_flows = [&] { lost_flows_.find(time_, intake_, delivered_, remembered_.opened); };
-  team_.run(2, [&](int task) {
-    if (task == 0) return find_lost_flows();
-    frozen_ = frozen_readings_.find(readings, intake_.values_pu(), delivered_, remembered_.frozen);
-  });
+  const std::span<const Complex> values_pu = intake_.values_pu();
+  const auto find_lost_flows = [&] {
+    lost_flows_.find(time_, intake_, delivered_, remembered_.opened, team_);
+  };
+  const auto find_frozen = [&] {
+    frozen_ = frozen_readings_.find(readings, values_pu, delivered_, remembered_.frozen, team_);
+  };
+  std::vector<StationIndex> mute;
+  side_by_side(
+      team_, find_lost_flows, find_frozen, [&] { leaking_lines_ = find_leaking_lines(layout_, values_pu); },
+      [&] { mute = find_mute_stations(layout_, values_pu, intake_.small_currents(), delivered_); },
+      [&] { quarantined_ = history_.quarantined(time_); });
+  // Both of these are rare, and then what went by the channels in use is done again.
   const int changes = delivered_.changes();
+  for (const StationIndex station : mute)
+    delivered_.demote_station(station, Standing::excluded, Reason::residual);
+  if (!mute.empty()) find_frozen();
   exclude_frozen(frozen_, delivered_);
   if (delivered_.changes() != changes) find_lost_flows();
   usual_steps_.scale_case_to(intake_.values_pu(), delivered_);
@@ -94,9 +104,10 @@ void Check::solve(const SignedSolve::Verdicts& verdicts, const std::atomic<bool>
   branches_.read(intake_.bits(), silent_breakers_, intake_.values_pu(), selection_);
   hear_reports(layout_, *positions_, intake_.values_pu(), selection_);
   branches_.doubt_unheard(intake_.bits(), remembered_, intake_.values_pu(), selection_);
-  doubt_faulted_lines(layout_, analysis_.feeds, intake_.values_pu(), model_error_, selection_);
+  doubt_faulted_lines(layout_, analysis_.feeds, leaking_lines_, intake_.values_pu(), model_error_,
+                      selection_);
   lost_flows_.blame(intake_.values_pu(), selection_);
-  full_solve_.begin(intake_.values_pu(), history_.quarantined(time_), usual_steps_, selection_);
+  full_solve_.begin(intake_.values_pu(), quarantined_, usual_steps_, selection_);
   branches_.doubt_if_opened_by_liars(intake_.bits(), selection_);
   full_solve_.solve_first(intake_.values_pu(), is_anchored.load() ? &signed_solve_ : nullptr, selection_);
   flag_frozen(frozen_, selection_);
@@ -149,10 +160,17 @@ void Check::test() {
   const StageTimes::Timer timer(times_, Stage::test);
   full_solve_.finish(intake_.values_pu(), signed_solve_, selection_);
   injections_.forget();
-  if (injection_test_.exclude_liars(
-          {full_solve_.problem(), full_solve_.solution(), full_solve_.solver(), signed_solve_.state()},
-          selection_))
-    solve_again();
+  bool is_bent = false;
+  const auto test_injections = [&] {
+    is_bent = injection_test_.exclude_liars(
+        {full_solve_.problem(), full_solve_.solution(), full_solve_.solver(), signed_solve_.state()},
+        selection_);
+  };
+  // That test changes no branch, which is all that the sums read. It seldom finds a bend.
+  team_.run(team_.threads() > 1 ? 2 : 1, [&](int task) {
+    task == 0 ? test_injections() : injections_.update(full_solve_.solution(), selection_);
+  });
+  if (is_bent) solve_again();
   for (bool is_stale = doubt_branches(); is_stale;) {
     solve_again();
     const int changes = selection_.changes();

@@ -132,6 +132,8 @@ class Check {
   Remembered remembered_;
   std::vector<grid::BreakerIndex> silent_breakers_;
   std::vector<FrozenChannel> frozen_;
+  std::vector<std::int32_t> leaking_lines_;
+  Culprits quarantined_;
   PositionsPtr positions_;
   Selection untouched_;
   Selection delivered_;  // After `read_channels`.

@@ -2,7 +2,6 @@
 
 #include <bit>
 #include <numbers>
-#include <queue>
 
 #include "estimation/memory/usual_steps.hpp"
 #include "estimation/screening/views.hpp"
@@ -113,25 +112,5 @@ inline bool carry_if_surer(const View& near, const UsualSteps::Step& step, bool 
   far = carried(near, forward ? step.ratio : std::conj(step.ratio) / std::norm(step.ratio), step);
   return true;
 }
-
-// A queue of buses, by the doubt of the angle that is expected there.
-class SurestFirst {
- public:
-  // The bits of positive floats are in the order of their values.
-  void push(BusIndex bus, const View& expected) {
-    entries_.push(Entry{std::bit_cast<std::uint32_t>(expected.turn_variance)} << 32 |
-                  static_cast<Entry>(bus));
-  }
-  BusIndex pop() {
-    const auto bus = static_cast<BusIndex>(static_cast<std::uint32_t>(entries_.top()));
-    entries_.pop();
-    return bus;
-  }
-  [[nodiscard]] bool empty() const { return entries_.empty(); }
-
- private:
-  using Entry = std::uint64_t;
-  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> entries_;
-};
 
 }  // namespace meridian::estimation

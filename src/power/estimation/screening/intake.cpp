@@ -1,6 +1,8 @@
 #include "estimation/screening/intake.hpp"
 
 #include <algorithm>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <set>
 
@@ -28,7 +30,7 @@ struct Intake::Dispute {
     bool believed = false;
   };
   StationIndex station = 0;
-  std::vector<Copy> copies;
+  boost::container::small_vector<Copy, 2> copies;
 
   [[nodiscard]] bool settled() const { return std::ranges::count(copies, true, &Copy::believed) == 1; }
   [[nodiscard]] bool has_party(NodeId concentrator) const {
@@ -42,6 +44,7 @@ Intake::Intake(const Layout& layout, Team& team, std::optional<double> model_err
       model_error_(model_error),
       values_pu_(layout.channel_count),
       squares_(layout.channel_count),
+      sizes_(layout.channel_count),
       sole_paths_(layout.model->stations.size()) {
   std::vector<std::vector<std::int32_t>> breakers(sole_paths_.size());
   for (grid::BreakerIndex breaker = 0; breaker < std::ssize(layout.model->breakers); ++breaker) {
@@ -53,31 +56,34 @@ Intake::Intake(const Layout& layout, Team& team, std::optional<double> model_err
         static_cast<float>(square(meter.is_current() ? current_max_pu : reading_voltage_max_pu)));
 }
 
+void Intake::measure(ChannelIndex begin, ChannelIndex end) {
+  const Complex* const values_pu = values_pu_.data();
+  const float* const limits_squared = limits_squared_.data();
+  const float* const idle_limits = layout_.idle_limits.data();
+  float* const squares = squares_.data();
+  Size* const sizes = sizes_.data();
+  for (ChannelIndex channel = begin; channel < end; ++channel) {
+    const double squared = std::norm(values_pu[channel]);
+    const bool is_fit = squared <= limits_squared[channel];
+    squares[channel] = is_fit ? static_cast<float>(squared) : 0;
+    sizes[channel] = is_fit ? static_cast<Size>(squares[channel] <= 4 * idle_limits[channel]) : unfit;
+  }
+}
+
 void Intake::screen(const Readings& readings, Selection& selection) {
-  std::vector<ChannelIndex> odd;
-  gather(team_, layout_.channel_count, 4096, odd,
-         [&](ChannelIndex channel, std::vector<ChannelIndex>& found) {
-           const double squared = std::norm(values_pu_[channel]);
-           const bool is_fit = squared <= limits_squared_[channel];
-           squares_[channel] = is_fit ? static_cast<float>(squared) : 0;
-           if (is_fit ? squares_[channel] <= 4 * layout_.idle_limits[channel]
-                      : selection.standing(channel) != Standing::missing)
-             found.push_back(channel);
-         });
   small_currents_.clear();
-  for (const ChannelIndex channel : odd) {
-    if (std::norm(values_pu_[channel]) <= limits_squared_[channel]) {
-      small_currents_.push_back(channel);
-      continue;
-    }
-    if (readings.stations[layout_.meters[channel].station].unusable) continue;
+  solver::for_each_set(std::as_bytes(std::span(sizes_)), [&](ChannelIndex channel) {
+    if (sizes_[channel] == small) return small_currents_.push_back(channel);
+    if (selection.standing(channel) == Standing::missing ||
+        readings.stations[layout_.owners[channel]].unusable)
+      return;
     const Complex value = values_pu_[channel];
     if (std::isnan(value.real()) || std::isnan(value.imag())) {
       selection.demote(channel, Standing::missing, Reason::no_value);
     } else {
       selection.demote(channel, Standing::excluded, Reason::implausible_value);
     }
-  }
+  });
 }
 
 void Intake::note_paths(const Readings& readings) {
@@ -144,14 +150,21 @@ void Intake::take(const Readings& readings, Selection& selection) {
   MERIDIAN_CHECK(readings.values_pu.size() == layout_.meters.size() &&
                  readings.stations.size() == sole_paths_.size() &&
                  readings.breakers.size() == layout_.model->breakers.size());
-  team_.run(2, [&](int task) {
-    if (task == 0) return note_delivery(readings, selection);
-    team_.run_ranges(layout_.channel_count, 2048, [&](ChannelIndex begin, ChannelIndex end) {
-      std::copy(readings.values_pu.begin() + begin, readings.values_pu.begin() + end,
-                values_pu_.begin() + begin);
-    });
-  });
-  if (model_error_ && !readings.rivals.empty()) settle(readings, selection);
+  const auto take_values = [&](ChannelIndex begin, ChannelIndex end) {
+    std::copy(readings.values_pu.begin() + begin, readings.values_pu.begin() + end,
+              values_pu_.begin() + begin);
+    measure(begin, end);
+  };
+  std::vector<Dispute> disputes;
+  std::set<NodeId> suspects;
+  const auto compare_copies = [&] {
+    if (model_error_) disputes = list_disputes(readings);
+    suspects = find_suspects(disputes);
+  };
+  side_by_side(
+      team_, [&] { note_delivery(readings, selection); },
+      [&] { team_.run_ranges(layout_.channel_count, 2048, take_values); }, compare_copies);
+  if (!disputes.empty()) settle(disputes, suspects, readings, selection);
   screen(readings, selection);
 }
 
@@ -235,9 +248,10 @@ void Intake::name_concentrators(const std::vector<Dispute>& disputes, const std:
     notes_.push_back({Subject::concentrator, concentrator, Verdict::flagged, reason});
 }
 
-void Intake::settle(const Readings& readings, Selection& selection) {
+std::vector<Intake::Dispute> Intake::list_disputes(const Readings& readings) const {
   std::vector<Dispute> disputes;
-  std::map<StationIndex, std::size_t> position;
+  disputes.reserve(readings.rivals.size());
+  boost::container::flat_map<StationIndex, std::size_t> position;
   for (const RivalCopy& rival : readings.rivals) {
     const auto [first, last] = layout_.channels_of(rival.station);
     const StationReading& reading = readings.stations[rival.station];
@@ -250,21 +264,27 @@ void Intake::settle(const Readings& readings, Selection& selection) {
     }
     disputes[entry->second].copies.push_back({rival.values_pu, rival.via, 0, rival.breakers});
   }
+  return disputes;
+}
 
-  // An honest concentrator disagrees with one other at most, as long as only one lies.
-  std::map<NodeId, std::set<NodeId>> opponents;
+// An honest concentrator disagrees with one other at most, as long as only one lies.
+std::set<NodeId> Intake::find_suspects(const std::vector<Dispute>& disputes) {
+  boost::container::flat_map<NodeId, NodeId> first_opponents;
+  std::set<NodeId> suspects;
   for (const Dispute& dispute : disputes) {
     for (const Dispute::Copy& copy : dispute.copies) {
       for (const Dispute::Copy& other : dispute.copies) {
-        if (copy.via != other.via && copy.via != 0 && other.via != 0) opponents[copy.via].insert(other.via);
+        if (copy.via != other.via && copy.via != 0 && other.via != 0 &&
+            first_opponents.try_emplace(copy.via, other.via).first->second != other.via)
+          suspects.insert(copy.via);
       }
     }
   }
-  std::set<NodeId> suspects;
-  for (const auto& [concentrator, others] : opponents) {
-    if (others.size() > 1) suspects.insert(concentrator);
-  }
+  return suspects;
+}
 
+void Intake::settle(std::vector<Dispute>& disputes, const std::set<NodeId>& suspects,
+                    const Readings& readings, Selection& selection) {
   for (Dispute& dispute : disputes) {
     for (Dispute::Copy& copy : dispute.copies) copy.believed = !suspects.contains(copy.via);
   }
@@ -283,14 +303,16 @@ void Intake::settle(const Readings& readings, Selection& selection) {
         if (copy.believed || !settled) bits_[breaker] = settled ? bit : BreakerReading::unknown;
       }
       if (settled && copy.believed) {
-        std::ranges::copy(copy.values_pu, values_pu_.begin() + layout_.channels_of(dispute.station).first);
+        const auto [first, last] = layout_.channels_of(dispute.station);
+        std::ranges::copy(copy.values_pu, values_pu_.begin() + first);
+        measure(first, last);
         sole_paths_[dispute.station] = copy.via;
       }
     }
   }
   name_concentrators(disputes, suspects);
   for (StationIndex station = 0; station < std::ssize(sole_paths_); ++station) {
-    if (!suspects.contains(sole_paths_[station])) continue;
+    if (sole_paths_[station] == 0 || !suspects.contains(sole_paths_[station])) continue;
     selection.demote_station(station, Standing::flagged, Reason::concentrator_disagrees);
   }
 }

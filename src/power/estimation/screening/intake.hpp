@@ -42,8 +42,12 @@ class Intake {
   void note_delivery(const Readings& readings, Selection& selection);
   void apply_or_note(const Finding& finding, Selection& selection);
   void note_paths(const Readings& readings);
+  void measure(ChannelIndex begin, ChannelIndex end);
   void screen(const Readings& readings, Selection& selection);
-  void settle(const Readings& readings, Selection& selection);
+  [[nodiscard]] std::vector<Dispute> list_disputes(const Readings& readings) const;
+  [[nodiscard]] static std::set<NodeId> find_suspects(const std::vector<Dispute>& disputes);
+  void settle(std::vector<Dispute>& disputes, const std::set<NodeId>& suspects, const Readings& readings,
+              Selection& selection);
   void name_concentrators(const std::vector<Dispute>& disputes, const std::set<NodeId>& suspects);
   void ask_neighbours(std::vector<Dispute>& disputes, const Readings& readings, const Selection& selection);
 
@@ -57,6 +61,8 @@ class Intake {
 
   Stream<Complex> values_pu_;
   Stream<float> squares_;
+  enum Size : std::uint8_t { ordinary, small, unfit };
+  std::vector<Size> sizes_;
   std::vector<ChannelIndex> small_currents_;
   std::vector<BreakerReading> bits_;
   std::vector<NodeId> sole_paths_;

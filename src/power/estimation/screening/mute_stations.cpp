@@ -7,8 +7,9 @@
 
 namespace meridian::estimation {
 
-void exclude_mute_stations(const Layout& layout, std::span<const Complex> values_pu,
-                           std::span<const ChannelIndex> small_currents, Selection& selection) {
+std::vector<StationIndex> find_mute_stations(const Layout& layout, std::span<const Complex> values_pu,
+                                             std::span<const ChannelIndex> small_currents,
+                                             const Selection& selection) {
   constexpr int contradicted_min = 3;
   const auto is_mute = [&](ChannelIndex channel) {
     if (!selection.in_use(channel)) return true;
@@ -40,8 +41,8 @@ void exclude_mute_stations(const Layout& layout, std::span<const Complex> values
     mute.push_back(station);
     contradicted += std::ranges::any_of(channels, is_contradicted) ? 1 : 0;
   }
-  if (contradicted < contradicted_min) return;
-  for (const StationIndex one : mute) selection.demote_station(one, Standing::excluded, Reason::residual);
+  if (contradicted < contradicted_min) mute.clear();
+  return mute;
 }
 
 }  // namespace meridian::estimation

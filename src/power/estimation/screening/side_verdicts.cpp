@@ -180,7 +180,7 @@ void SideVerdicts::judge_the_rest() {
 }
 
 // Breadth first from the sides of several stations that have this fate. It adds to what earlier calls found.
-void SideVerdicts::find_groups_nearby(bool Side::* fate) {
+void SideVerdicts::find_groups_nearby(bool Side::*fate) {
   std::vector<BusIndex> queue;
   const auto reach = [&](BusIndex bus, Nearby found) {
     if (nearby_[bus].hops >= 0 && nearby_[bus].hops <= found.hops) return;
@@ -208,7 +208,7 @@ bool SideVerdicts::may_be_a_fault(ChannelIndex view) const {
 // Gaps and anchored buses cut a forgery into pockets, and nobody may be left to contradict some of them. A
 // misfit alone may be a real event. But one that is near a forgery, and off in the same direction, is part of
 // it.
-void SideVerdicts::share_with_pockets(bool Side::* fate) {
+void SideVerdicts::share_with_pockets(bool Side::*fate) {
   constexpr int passes_max = 4;
   nearby_.assign(layout_.bus_count, {});
   bool grew = true;
@@ -248,12 +248,15 @@ void SideVerdicts::judge_lone_misfits() {
 // A forgery that contradicts nobody still has to begin. A jump that few stations see may be one plant's trip.
 void SideVerdicts::find_jumps(std::span<const Sides::Jump> jumps) {
   constexpr int tellers_min = 4;
+  const auto may_have_jumped = [](const Side& side) {
+    return side.tellers >= tellers_min && !side.lost && !side.disturbed && !side.contradicted;
+  };
+  if (std::ranges::none_of(verdicts_, may_have_jumped)) return;
   bool any = false;
   for (const Sides::Jump& jump : jumps) {
     for (const Sides::Index index : sides_.sides_of(jump)) {
       Side& side = verdicts_[index];
-      side.jumped = side.tellers >= tellers_min && !side.lost && !side.disturbed && !side.contradicted &&
-                    sides_.fit_of_side(index) < false_fit;
+      side.jumped = may_have_jumped(side) && sides_.fit_of_side(index) < false_fit;
       any = any || side.jumped;
     }
   }

@@ -563,8 +563,8 @@ void Sides::carry_expectations(const Selection& selection) {
     return selection.closed(branch) &&
            carry_if_surer(expected_[near], usual_->across(branch), forward, expected_[far]);
   };
-  std::vector<BusIndex> shore;
-  gather(team_, layout_.bus_count, buses_per_batch, shore, [&](BusIndex bus, std::vector<BusIndex>& found) {
+  std::vector<BusIndex> queue;
+  gather(team_, layout_.bus_count, buses_per_batch, queue, [&](BusIndex bus, std::vector<BusIndex>& found) {
     if (known_[bus] != 0) return;
     bool leads_on = false;
     for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
@@ -573,14 +573,20 @@ void Sides::carry_expectations(const Selection& selection) {
     }
     if (leads_on && expected_[bus].exists()) found.push_back(bus);
   });
-  SurestFirst queue;
-  for (const BusIndex bus : shore) queue.push(bus, expected_[bus]);
-  while (!queue.empty()) {
-    const BusIndex bus = queue.pop();
-    if (std::exchange(known_[bus], 1) != 0) continue;
+  Flags is_queued(layout_.bus_count);
+  for (const BusIndex bus : queue) {
+    is_queued[bus] = 1;
+    solver::prefetch(&expected_[bus]);
+    solver::prefetch(layout_.topology.ends_at(bus).data());
+  }
+  // A trusted value is seldom far, so few buses are improved twice, and a plain queue is quicker than a heap.
+  for (std::size_t next = 0; next < queue.size(); ++next) {
+    const BusIndex bus = queue[next];
+    is_queued[bus] = 0;
     for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
-      if (known_[end.far_bus] == 0 && carry(end.branch, bus, end.far_bus, end.end == grid::End::from))
-        queue.push(end.far_bus, expected_[end.far_bus]);
+      if (known_[end.far_bus] == 0 && carry(end.branch, bus, end.far_bus, end.end == grid::End::from) &&
+          std::exchange(is_queued[end.far_bus], 1) == 0)
+        queue.push_back(end.far_bus);
     }
   }
 }

@@ -67,8 +67,18 @@ bool reads_as_faulted(const LineEnd& a, const LineEnd& b, Complex impedance_pu, 
 
 }  // namespace
 
+std::vector<std::int32_t> find_leaking_lines(const Layout& layout, std::span<const Complex> values_pu) {
+  std::vector<std::int32_t> leaking;
+  for (std::int32_t at = 0; at < std::ssize(layout.line_end_pairs); ++at) {
+    const auto [one, other] = layout.line_end_pairs[at];
+    if (std::norm(values_pu[one] + values_pu[other]) > square(fault_current_min_pu)) leaking.push_back(at);
+  }
+  return leaking;
+}
+
 void doubt_faulted_lines(const Layout& layout, std::span<const double> feeds,
-                         std::span<const Complex> values_pu, double model_error, Selection& selection) {
+                         std::span<const std::int32_t> leaking, std::span<const Complex> values_pu,
+                         double model_error, Selection& selection) {
   const auto end_of = [&](ChannelIndex current) {
     const Meter& meter = layout.meters[current];
     const EndModel& model = layout.end_model(meter);
@@ -90,8 +100,8 @@ void doubt_faulted_lines(const Layout& layout, std::span<const double> feeds,
     const ChannelIndex voltage = layout.meters[current].voltage;
     return selection.in_use(current) && voltage >= 0 && selection.in_use(voltage);
   };
-  for (const auto& [one, other] : layout.line_end_pairs) {
-    if (!(std::norm(values_pu[one] + values_pu[other]) > square(fault_current_min_pu))) continue;
+  for (const std::int32_t at : leaking) {
+    const auto [one, other] = layout.line_end_pairs[at];
     const Meter& meter = layout.meters[one];
     if (!selection.closed(meter.branch) || !is_read(one) || !is_read(other)) continue;
     const LineEnd a = end_of(one);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "estimation/full/error_sizes.hpp"
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/status/ties.hpp"
 #include "estimation/topology/branch_states.hpp"
@@ -78,7 +79,7 @@ bool LostFlows::is_at_dead_bus(ChannelIndex channel, std::span<const Complex> va
 }
 
 void LostFlows::find(Instant time, const Intake& intake, const Selection& delivered,
-                     std::span<const BranchIndex> opened) {
+                     std::span<const BranchIndex> opened, Team& team) {
   const std::span<const Complex> values_pu = intake.values_pu();
   const auto reads_open = [&](BranchIndex branch) {
     return flow_on(layout_, delivered, values_pu, branch) == Flow::like_open;
@@ -89,16 +90,17 @@ void LostFlows::find(Instant time, const Intake& intake, const Selection& delive
              return flows_[channel].is(FlowMemories::watched) && delivered.in_use(channel);
            });
   };
-  prefetch_entries(intake.small_currents(), layout_.idle_models);
-  stepping_.clear();
-  std::ranges::copy_if(spur_feeds_, std::back_inserter(stepping_), [&](ChannelIndex channel) {
+  const auto steps = [&](ChannelIndex channel) {
     return follows_on && is_stepping(channel, values_pu, delivered);
-  });
-  std::vector<ChannelIndex> idle;
-  std::ranges::copy_if(intake.small_currents(), std::back_inserter(idle), [&](ChannelIndex channel) {
+  };
+  const auto is_idle = [&](ChannelIndex channel) {
     return delivered.in_use(channel) && flow_at(layout_, delivered, values_pu, channel) == Flow::like_open &&
            (flows_[channel].is(FlowMemories::carried) || is_at_dead_bus(channel, values_pu, delivered));
-  });
+  };
+  std::vector<ChannelIndex> idle;
+  side_by_side(
+      team, [&] { sift(team, spur_feeds_, 1024, stepping_, steps); },
+      [&] { sift(team, intake.small_currents(), 512, idle, is_idle, layout_.idle_models, values_pu); });
   std::set<BranchIndex> lost;
   std::set<BranchIndex> surely_lost;
   std::set<BranchIndex> fallen(opened.begin(), opened.end());

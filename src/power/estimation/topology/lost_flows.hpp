@@ -25,7 +25,7 @@ class LostFlows {
 
   // Before `remember`, with the readings as delivered. `opened` is Remembered's.
   void find(Instant time, const Intake& intake, const Selection& delivered,
-            std::span<const BranchIndex> opened);
+            std::span<const BranchIndex> opened, Team& team);
   // Only for a timestamp later than all before it. It may run beside `blame`. A flow that the tests
   // have left out is not learnt, or its end would pass for a trip.
   void remember(Instant time, const Intake& intake, const Selection& delivered, const Selection& tested);
