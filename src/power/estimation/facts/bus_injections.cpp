@@ -1,6 +1,5 @@
 #include "estimation/facts/bus_injections.hpp"
 
-#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 #include "solver/vectors.hpp"
 
@@ -21,14 +20,14 @@ BusInjections::Narrow narrowed(solver::Pair pair) {
 }  // namespace
 
 BusInjections::BusInjections(const Layout& layout, const InjectionModel& model, Team& team)
-    : team_(team), entries_(layout.bus_count) {
+    : team_(team), entries_(layout.bus_count), is_in_excess_(layout.bus_count) {
   legs_.reserve(layout.end_models.size());
   buses_.reserve(layout.bus_count);
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
     for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
       const EndModel& here = layout.end_model(end.branch, end.end);
       legs_.push_back(
-          {end.branch, here.node, here.far_node, Narrow(here.mutual), Narrow(here.own + here.mutual)});
+          {end.branch, here.node, here.far_node, bus, Narrow(here.mutual), Narrow(here.own + here.mutual)});
     }
     const auto& [least_pu, most_pu] = model.buses[bus].range;
     buses_.push_back({static_cast<std::int32_t>(legs_.size()),
@@ -36,26 +35,24 @@ BusInjections::BusInjections(const Layout& layout, const InjectionModel& model, 
   }
 }
 
-[[gnu::always_inline]] inline BusInjections::Entry BusInjections::entry_of(
-    BusIndex bus, std::span<const Complex> voltages_pu, const Selection& selection) const {
-  Narrow current_pu;
-  std::uint32_t gaps = 0;
-  for (std::int32_t at = bus == 0 ? 0 : buses_[bus - 1].last_leg; at < buses_[bus].last_leg; ++at) {
-    const Leg& leg = legs_[at];
-    solver::fetch_ahead(&leg, 1);
-    const solver::Pair near_pu = load_whole(voltages_pu[leg.node]);
-    const Narrow rise_pu = narrowed(load_whole(voltages_pu[leg.far_node]) - near_pu);
-    if (selection.closed(leg.branch) && !std::isnan(rise_pu.real())) {
-      current_pu += leg.shunt * narrowed(near_pu) + leg.mutual * rise_pu;
-    } else if (selection.branch(leg.branch) != BranchState::open) {
-      const std::uint32_t mixed = static_cast<std::uint32_t>(leg.branch + 1) * 0x9E3779B1U;
-      gaps += (mixed * mixed >> 10) + 1;
+// One loop over all the legs, as the end of each bus's own would be mispredicted.
+void BusInjections::sum_currents(BusIndex begin, BusIndex end, std::span<const Complex> voltages_pu,
+                                 const Selection& selection) {
+  Entry* const entries = entries_.data();
+  std::fill(entries + begin, entries + end, Entry{});
+  const Leg* const last = legs_.data() + buses_[end - 1].last_leg;
+  for (const Leg* leg = legs_.data() + (begin == 0 ? 0 : buses_[begin - 1].last_leg); leg != last; ++leg) {
+    solver::fetch_ahead(leg, 1);
+    const solver::Pair near_pu = load_whole(voltages_pu[leg->node]);
+    const Narrow rise_pu = narrowed(load_whole(voltages_pu[leg->far_node]) - near_pu);
+    Entry& entry = entries[leg->bus];
+    if (selection.closed(leg->branch) && !std::isnan(rise_pu.real())) {
+      entry.current_pu += leg->shunt * narrowed(near_pu) + leg->mutual * rise_pu;
+    } else if (selection.branch(leg->branch) != BranchState::open) {
+      const std::uint32_t mixed = static_cast<std::uint32_t>(leg->branch + 1) * 0x9E3779B1U;
+      entry.gaps += (mixed * mixed >> 10) + 1;
     }
   }
-  const Narrow voltage_pu = narrowed(load_whole(voltages_pu[bus]));
-  const float per_size = 1 / std::sqrt(std::norm(voltage_pu) + std::numeric_limits<float>::min());
-  return {current_pu, per_size * voltage_pu * std::conj(current_pu + buses_[bus].shunt_pu * voltage_pu),
-          gaps};
 }
 
 void BusInjections::update(const solver::Solution& solution, const Selection& selection) {
@@ -69,17 +66,25 @@ void BusInjections::update(const solver::Solution& solution, const Selection& se
   const auto beyond = [](float value, float least, float most) {
     return value - std::min(std::max(value, least), most);
   };
-  gather(team_, static_cast<int>(buses_.size()), 1024, in_excess_,
-         [&](BusIndex bus, std::vector<BusIndex>& found) {
-           solver::fetch_ahead(&buses_[bus], 1);
-           solver::fetch_ahead(&voltages_pu[bus], 1);
-           const Entry entry = entry_of(bus, voltages_pu, selection);
-           entries_[bus] = entry;
-           const auto& [last_leg, shunt_pu, least_pu, most_pu] = buses_[bus];
-           const Narrow excess_pu{beyond(entry.injection_pu.real(), least_pu.real(), most_pu.real()),
-                                  beyond(entry.injection_pu.imag(), least_pu.imag(), most_pu.imag())};
-           if (std::norm(excess_pu) > square(listed_excess_pu) && entry.gaps == 0) found.push_back(bus);
-         });
+  team_.run_ranges(static_cast<int>(buses_.size()), 512, [&](BusIndex begin, BusIndex end) {
+    solver::prefetch(&voltages_pu[begin], 0, end - begin);
+    sum_currents(begin, end, voltages_pu, selection);
+    for (BusIndex bus = begin; bus < end; ++bus) {
+      solver::fetch_ahead(&buses_[bus], 1);
+      Entry& entry = entries_[bus];
+      const auto& [last_leg, shunt_pu, least_pu, most_pu] = buses_[bus];
+      const Narrow voltage_pu = narrowed(load_whole(voltages_pu[bus]));
+      const float per_size = 1 / std::sqrt(std::norm(voltage_pu) + std::numeric_limits<float>::min());
+      const Narrow injection_pu = per_size * voltage_pu * std::conj(entry.current_pu + shunt_pu * voltage_pu);
+      entry.injection_pu = injection_pu;
+      const Narrow excess_pu{beyond(injection_pu.real(), least_pu.real(), most_pu.real()),
+                             beyond(injection_pu.imag(), least_pu.imag(), most_pu.imag())};
+      is_in_excess_[bus] = static_cast<int>(std::norm(excess_pu) > square(listed_excess_pu)) &
+                           static_cast<int>(entry.gaps == 0);
+    }
+  });
+  in_excess_.clear();
+  solver::for_each_flag(is_in_excess_, 1, [&](BusIndex bus) { in_excess_.push_back(bus); });
 }
 
 }  // namespace meridian::estimation

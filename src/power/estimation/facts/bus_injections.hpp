@@ -34,6 +34,7 @@ class BusInjections {
   struct Leg {
     BranchIndex branch;
     NodeIndex node, far_node;
+    BusIndex bus;
     Narrow mutual, shunt;
   };
   struct Bus {
@@ -41,13 +42,14 @@ class BusInjections {
     Narrow shunt_pu, least_pu, most_pu;
   };
 
-  [[nodiscard]] Entry entry_of(BusIndex bus, std::span<const Complex> voltages_pu,
-                               const Selection& selection) const;
+  void sum_currents(BusIndex begin, BusIndex end, std::span<const Complex> voltages_pu,
+                    const Selection& selection);
 
   Team& team_;
   Stream<Leg> legs_;
   Stream<Bus> buses_;
   Stream<Entry> entries_;
+  Flags is_in_excess_;
   std::vector<BusIndex> in_excess_;
   std::optional<std::vector<std::pair<BranchIndex, BranchState>>> switched_;
 };

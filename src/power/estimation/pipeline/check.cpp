@@ -345,14 +345,16 @@ State Check::conclude() {
   std::vector<BusIndex> signed_valued;
   const auto make_buses = [&] {
     signed_valued = assess();
-    side_by_side(
-        team_, [&] { recent_moves_.find_frames(selection_, state_.buses); }, [&] { widen_sigmas(); });
-    recent_moves_.widen(time_, state_.buses, team_);
+    recent_moves_.find_frames(selection_, state_.buses);
   };
-  side_by_side(team_, make_buses, [&] {
+  const auto name_all = [&] {
     list_findings();
     name_suspect_branches();
-  });
+  };
+  side_by_side(
+      team_, make_buses, [&] { crowds_.allow_for_bends(full_solve_.solution(), selection_); }, name_all);
+  widen_sigmas();
+  recent_moves_.widen(time_, state_.buses, team_);
   name_stray_flows(signed_valued);
   return std::move(state_);
 }
@@ -450,6 +452,7 @@ State Check::recompute(const Readings& readings, PositionsPtr positions, const s
   enclose_as_signed();
   enclose_as_estimated();
   assess();
+  crowds_.allow_for_bends(full_solve_.solution(), selection_);
   widen_sigmas();
   return {.buses = std::move(state_.buses),
           .findings = findings,

@@ -190,27 +190,26 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
 }
 
 // For a bus that the signed solve anchors, or determines only with the help of something disputed.
-BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const {
+void BusStates::assess_bounded(const Evidence& evidence, BusIndex bus, BusState& state) const {
   const bool anchored = anchors(evidence.undisputed, bus) && is_proven(evidence.signed_only, bus);
   const bool use_signed = !determines(evidence.full, bus) || reliance_.is_withheld(bus) ||
                           (!anchored && reliance_.keeps_signed_value(bus));
-  BusState state{
-      .status = anchored ? BusStatus::anchored : BusStatus::contested,
-      .voltage_pu = (use_signed ? evidence.signed_only.voltages_pu : evidence.full.voltages_pu)[bus],
-      .sigma_pu = use_signed ? std::sqrt(evidence.signed_only.variances[bus])
-                             : taps_.sigma_with_taps(bus, evidence.full)};
+  state.status = anchored ? BusStatus::anchored : BusStatus::contested;
+  state.voltage_pu = (use_signed ? evidence.signed_only.voltages_pu : evidence.full.voltages_pu)[bus];
+  state.sigma_pu =
+      use_signed ? std::sqrt(evidence.signed_only.variances[bus]) : taps_.sigma_with_taps(bus, evidence.full);
   state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   // It must hold whichever side of a dispute is right.
   if (anchored && &evidence.undisputed != &evidence.signed_only) {
     state.bound_pu = std::max(state.bound_pu, bound_from(evidence.undisputed, bus, state.voltage_pu));
   }
-  if (!anchored) return state;
+  if (!anchored) return;
   if (use_signed) {
     // The signed solve's own tests may not have finished, and then the value is the flagged rows' doing.
     if (std::norm(state.voltage_pu - evidence.undisputed.voltages_pu[bus]) >
         std::max(alarm_score * evidence.signed_only.variances[bus], square(stray_max_pu_)))
       state.status = BusStatus::contested;
-    return state;
+    return;
   }
 
   // The full solve's sigma holds only if the unsigned stations are honest. The bound keeps the distance
@@ -225,7 +224,6 @@ BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const 
     const double off_centre_pu = size_of(state.voltage_pu - circle_of(evidence.signed_only, bus).centre_pu);
     state.sigma_pu = std::max(state.sigma_pu, off_centre_pu - stray_max_pu_);
   }
-  return state;
 }
 
 void BusStates::hear_witnesses(const Solves& evidence, const Selection& selection, Team& team) {
@@ -250,7 +248,8 @@ std::vector<BusIndex> BusStates::assess(const Evidence& evidence, const Selectio
                                         std::span<BusState> states, Team& team) {
   std::vector<BusIndex> signed_valued;
   gather(team, layout_.bus_count, 512, signed_valued, [&](BusIndex bus, std::vector<BusIndex>& found) {
-    BusState state = state_of(evidence, bus);
+    BusState& state = states[bus] = {};
+    assess(evidence, bus, state);
     if (!std::isnan(state.bound_pu)) {
       if (state.status == BusStatus::contested || state.voltage_pu != evidence.full.voltages_pu[bus])
         found.push_back(bus);
@@ -259,7 +258,6 @@ std::vector<BusIndex> BusStates::assess(const Evidence& evidence, const Selectio
       quarrels_.widen(bus, state);
       widen_if_untied(evidence, selection, bus, state);
     }
-    states[bus] = state;
   });
   std::vector<BusIndex> in_dispute;
   std::ranges::copy_if(signed_valued, std::back_inserter(in_dispute), [&](BusIndex bus) {
@@ -271,32 +269,34 @@ std::vector<BusIndex> BusStates::assess(const Evidence& evidence, const Selectio
   return signed_valued;
 }
 
-BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) {
+void BusStates::assess(const Evidence& evidence, BusIndex bus, BusState& state) {
   const bool has_value = determines(evidence.full, bus) && !reliance_.is_withheld(bus);
   const bool has_signed_value = determines(evidence.signed_only, bus);
-  if (dead_[bus] != 0) return {.dead = true};
+  state.dead = dead_[bus] != 0;
+  if (state.dead) return;
   if (evidence.full.observable[bus] == 0 && !evidence.undisputed.lapsed.empty() &&
       evidence.undisputed.lapsed[bus] != 0)
-    return {};
+    return;
   const bool is_bounded = anchors(evidence.signed_only, bus) &&
                           (is_proven(evidence.signed_only, bus) || reliance_.keeps_signed_value(bus));
-  if (is_bounded || (has_signed_value && !has_value)) return bounded_state(evidence, bus);
-  if (!has_value) return {};
+  if (is_bounded || (has_signed_value && !has_value)) return assess_bounded(evidence, bus, state);
+  if (!has_value) return;
   // A voltage that no grid could have comes from a wrong reading or a wrong model, unless a sensor sees it.
   const bool is_absurd = std::norm(evidence.full.voltages_pu[bus]) > square(credible_voltage_max_pu);
   const auto measures_it = [&](ChannelIndex viewer) {
     return !layout_.meters[viewer].is_current() && evidence.full.used[viewer] != 0;
   };
-  if (is_absurd && std::ranges::none_of(layout_.viewers_of[bus], measures_it)) return {};
+  if (is_absurd && std::ranges::none_of(layout_.viewers_of[bus], measures_it)) return;
 
   const bool checked = witnesses_.checked(bus) && !crowds_.is_adrift(bus) && !crowds_.is_beside_liars(bus) &&
                        empty_stubs_[bus] == 0 && !is_unsteady(evidence.signed_only, bus) &&
                        reliance_.tap_floor_pu(bus) <= checked_shift_max_pu / alarm_sigmas;
   solved_sigmas_pu_[bus] = taps_.sigma_with_taps(bus, evidence.full);
-  BusState state{.status = checked ? BusStatus::checked : BusStatus::unchecked,
-                 .voltage_pu = evidence.full.voltages_pu[bus],
-                 .sigma_pu = std::max(solved_sigmas_pu_[bus], reliance_.tap_floor_pu(bus))};
-  if (state.sigma_pu > observable_sigma_max_pu) return {};
+  const double sigma_pu = std::max(solved_sigmas_pu_[bus], reliance_.tap_floor_pu(bus));
+  if (sigma_pu > observable_sigma_max_pu) return;
+  state.status = checked ? BusStatus::checked : BusStatus::unchecked;
+  state.voltage_pu = evidence.full.voltages_pu[bus];
+  state.sigma_pu = sigma_pu;
   // Signed readings that show the same bear that sensor out, as in an island that has lost its load.
   const bool is_signed_alike = anchors(evidence.undisputed, bus) &&
                                std::norm(state.voltage_pu - evidence.undisputed.voltages_pu[bus]) <=
@@ -305,7 +305,6 @@ BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) {
     state.status = BusStatus::contested;
     if (has_signed_value) state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   }
-  return state;
 }
 
 // A bus that no reading ties to the grid may have been cut off unseen. So it is contested, and its loose

@@ -43,7 +43,7 @@ class BusStates {
   std::vector<BusIndex> assess(const Evidence& evidence, const Selection& selection,
                                std::span<BusState> states, Team& team);
   // Once the bounds are final. A bus that is contested, or that only accused stations see, may rest on false
-  // readings, so its sigma comes from its bound. This writes to no bus that is anchored or checked.
+  // readings, so its sigma comes from its bound.
   void widen_doubtful_sigmas(const Selection& selection, std::span<const Complex> delivered_pu,
                              std::span<BusState> states, Team& team) const;
   // After that: its sigma is well above the solve's, and a false reading may be the cause.
@@ -58,8 +58,9 @@ class BusStates {
                        std::span<BusState> states) const;
   [[nodiscard]] double overvoltage_miss_pu(BusIndex bus, Complex value_pu, const Selection& selection,
                                            std::span<const Complex> delivered_pu) const;
-  [[nodiscard]] BusState state_of(const Evidence& evidence, BusIndex bus);
-  [[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
+  // These write in place, as copying a state that has just been written stalls the processor.
+  void assess(const Evidence& evidence, BusIndex bus, BusState& state);
+  void assess_bounded(const Evidence& evidence, BusIndex bus, BusState& state) const;
 
   const Layout& layout_;
   const ShownTies& ties_;

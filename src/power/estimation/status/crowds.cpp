@@ -75,7 +75,7 @@ void Crowds::mark_beside_liars(const Evidence& evidence, const Selection& select
 // The solve's sigma takes every station in use to be honest, which beside a plot is a poor bet. There it must
 // also cover whatever bend the nearest signed values and the case's flows leave room for. This goes by no
 // history, so a solver that has just started claims no more than it knows.
-void Crowds::allow_for_bends(const Evidence& evidence, const Selection& selection) {
+void Crowds::allow_for_bends(const solver::Solution& full, const Selection& selection) {
   if (!widens_sigmas_) return;
   // A plot that has a quarter of the channels may have any other.
   constexpr int everywhere_lines = 30;
@@ -84,7 +84,7 @@ void Crowds::allow_for_bends(const Evidence& evidence, const Selection& selectio
   // usual.
   constexpr double expectation_sigmas = 2;
   for (const auto& [bus, lines_away, is_ringed, value, expected] :
-       fringe_.find(plotted_, lines, {evidence.full, *undisputed_, case_steps_, selection}, unsettled_)) {
+       fringe_.find(plotted_, lines, {full, *undisputed_, case_steps_, selection}, unsettled_)) {
     const View miss = expected.exists() ? miss_without_taps(value, expected) : View{{}, lie_variance};
     const double room_pu =
         size_of(miss.voltage_pu) + expectation_sigmas * std::sqrt(std::min(miss.variance, 4 * lie_variance));
@@ -98,8 +98,6 @@ void Crowds::allow_for_bends(const Evidence& evidence, const Selection& selectio
 void Crowds::find_plots(const Selection& selection) {
   layout_.viewers_of.fetch();
   solver::fetch_whole(layout_.owners);
-  plotted_.clear();
-  unsettled_.clear();
   StationIndex station = -1;
   Stations partners;
   for (const ChannelIndex channel : accused_) {
@@ -172,6 +170,8 @@ void Crowds::find(const Evidence& evidence, const std::function<const SignedStat
                   const Selection& selection, Team& team) {
   for (Flags* marks : {&adrift_, &beside_liars_, &near_crowds_, &seen_only_by_liars_, &has_room_})
     marks->assign(layout_.bus_count, 0);
+  plotted_.clear();
+  unsettled_.clear();
   const auto take_undisputed = [&] { undisputed_ = &solve_undisputed(); };
   if (selection.accused_stations(2) < 2) {
     has_pockets_ = !evidence.absurd.empty() || has_set_aside(selection);
@@ -183,17 +183,18 @@ void Crowds::find(const Evidence& evidence, const std::function<const SignedStat
   has_pockets_ =
       3 * std::ranges::count_if(layout_.signed_channels, absent) <= std::ssize(layout_.signed_channels);
   if (!has_pockets_) std::ranges::fill(adrift_, 1);
-  list_accused(selection);
-  const auto find_room = [&] {
-    side_by_side(team, take_undisputed, [&] { find_plots(selection); });
-    side_by_side(
-        team, [&] { allow_for_bends(evidence, selection); }, [&] { mark_near_crowds(evidence, selection); });
-  };
   const auto find_untied = [&] {
     mark_beside_liars(evidence, selection);
     find_pockets(evidence.full, selection);
   };
-  side_by_side(team, find_room, find_untied, [&] { find_seen_only_by_liars(selection); });
+  const auto find_near = [&] {
+    find_plots(selection);
+    mark_near_crowds(evidence, selection);
+  };
+  side_by_side(team, take_undisputed, [&] {
+    list_accused(selection);
+    side_by_side(team, find_untied, find_near, [&] { find_seen_only_by_liars(selection); });
+  });
   tie_pockets();
 }
 
@@ -209,10 +210,10 @@ void Crowds::find_pockets(const solver::Solution& full, const Selection& selecti
   constexpr std::uint8_t balanced = 1;
   constexpr std::uint8_t beside_liars = 2;
   Flags marks(layout_.bus_count);
-  std::ranges::transform(beside_liars_, marks.begin(),
-                         [](int is_beside) { return beside_liars * is_beside; });
-  for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row)
-    marks[layout_.rows->bus_of(row)] |= passed[row];
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    const RowIndex row = layout_.rows->zero_injection_row(bus);
+    marks[bus] = beside_liars * beside_liars_[bus] | (static_cast<int>(row >= 0) & passed[std::max(row, 0)]);
+  }
   const BranchIndex branches = layout_.rows->branch_count();
   links_.resize(branches);
   std::size_t count = 0;

@@ -24,6 +24,8 @@ class Crowds {
             const Selection& selection, Team& team);
   // The part of that which must be done again if rows are flagged, though not accused.
   void mark_adrift(const solver::Solution& full, const Selection& selection);
+  // After `find`. Only least_sigma_pu() waits for this, so it may run beside the readers of the rest.
+  void allow_for_bends(const solver::Solution& full, const Selection& selection);
 
   [[nodiscard]] bool is_beside_liars(BusIndex bus) const { return beside_liars_[bus] != 0; }
   [[nodiscard]] bool is_adrift(BusIndex bus) const { return adrift_[bus] != 0 || near_crowds_[bus] != 0; }
@@ -39,7 +41,6 @@ class Crowds {
   void mark_beside_liars(const Evidence& evidence, const Selection& selection);
   void find_plots(const Selection& selection);
   void mark_near_crowds(const Evidence& evidence, const Selection& selection);
-  void allow_for_bends(const Evidence& evidence, const Selection& selection);
   void find_seen_only_by_liars(const Selection& selection);
 
   const Layout& layout_;

@@ -17,8 +17,8 @@ class RecentMoves {
   // Not `widens` in a network that is declared exact. The caller keeps `ties` up to date.
   RecentMoves(const Layout& layout, const ShownTies& ties, bool widens);
 
-  // Three steps, none of which changes what later timestamps go by. The second reads only the buses' statuses
-  // and values, and the sigmas of those that are anchored or checked.
+  // Three steps, none of which changes what later timestamps go by. The second needs final sigmas only
+  // where a bus is anchored or checked.
   void find_leaders(const Selection& selection, const solver::Solution& full);
   void find_frames(const Selection& selection, std::span<const BusState> buses);
   void widen(Instant time, std::span<BusState> buses, Team& team);

@@ -83,12 +83,14 @@ grid::InjectionRange FaultDraws::limits_of(BusIndex bus, const Solved& solved,
                  {unknown_pu, unknown_pu});
 }
 
-FaultDraws::Memory FaultDraws::recall(BusIndex bus, std::uint32_t gaps) const {
-  const Memory& memory = memories_[bus];
-  if (memory.seen < time_ - fault_length_max || memory.seen > time_ + fault_length_max)
-    return {.gaps = gaps, .seen = time_};
-  return memory.gaps == gaps ? memory
-                             : Memory{.gaps = gaps, .stepped_s = memory.stepped_s, .seen = memory.seen};
+inline void FaultDraws::recall(BusIndex bus, std::uint32_t gaps, Memory& memory) const {
+  const Memory& kept = memories_[bus];
+  memory = kept;
+  if (kept.seen < time_ - fault_length_max || kept.seen > time_ + fault_length_max) {
+    memory = {.gaps = gaps, .seen = time_};
+  } else if (kept.gaps != gaps) {
+    memory = {.gaps = gaps, .stepped_s = kept.stepped_s, .seen = kept.seen};
+  }
 }
 
 grid::InjectionRange FaultDraws::usual_of(BusIndex bus, const Memory& memory, const Solved& solved,
@@ -100,7 +102,8 @@ grid::InjectionRange FaultDraws::usual_of(BusIndex bus, const Memory& memory, co
 // Branches with no meter that have tripped leave the buses at both their ends as they were.
 bool FaultDraws::is_put_down_to_trips(BusIndex bus, const Solved& solved, const Selection& selection) const {
   const auto fits_at = [&](BusIndex at) {
-    const Memory memory = recall(at, solved_injections_[at].gaps);
+    Memory memory;
+    recall(at, solved_injections_[at].gaps, memory);
     const grid::InjectionRange usual = usual_of(at, memory, solved, selection);
     return balance_at(layout_, solved, selection, model_error_, at)
         .fits_after_trips([&](const Balance::Part& rest) { return is_within(rest, usual, small_flow_pu); });
@@ -137,9 +140,10 @@ bool FaultDraws::awaits_slow_station(BusIndex bus, const Selection& selection) c
 bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection& selection) {
   solver::fetch_ahead(&memories_[bus], 1);
   solver::fetch_ahead(&seen_[bus], 1);
+  Memory& memory = seen_[bus];
   if (solved.solution.variances[bus] == solver::absent) {
     // It keeps its memory while it has no value, as its line may be closed onto the fault again.
-    Memory& memory = seen_[bus] = recall(bus, memories_[bus].gaps);
+    recall(bus, memories_[bus].gaps, memory);
     const Duration gap = std::max(Duration{}, time_ - std::exchange(memory.seen, time_));
     // But a step that two frames of a slow station both show has lasted from one to the other.
     const bool runs_on = memory.stepped_s > 0 && awaits_slow_station(bus, selection);
@@ -148,7 +152,7 @@ bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection
     return false;
   }
   const BusInjections::Entry& now = solved_injections_[bus];
-  Memory& memory = seen_[bus] = recall(bus, now.gaps);
+  recall(bus, now.gaps, memory);
   const float gap_s =
       std::max(0.0F, static_cast<float>(to_seconds(time_ - std::exchange(memory.seen, time_))));
   const float awaited_s = std::min(std::exchange(memory.awaited_s, 0.0F), awaited_max_s);

@@ -45,7 +45,7 @@ class FaultDraws {
 
   [[nodiscard]] grid::InjectionRange limits_of(BusIndex bus, const Solved& solved,
                                                const Selection& selection) const;
-  [[nodiscard]] Memory recall(BusIndex bus, std::uint32_t gaps) const;
+  void recall(BusIndex bus, std::uint32_t gaps, Memory& memory) const;
   [[nodiscard]] grid::InjectionRange usual_of(BusIndex bus, const Memory& memory, const Solved& solved,
                                               const Selection& selection) const;
   [[nodiscard]] bool is_put_down_to_trips(BusIndex bus, const Solved& solved,
