@@ -4,7 +4,7 @@ foreach(program bend_bench cells_bench checks_bench event_sweep fault_sweep gaps
   target_link_libraries(${program} PRIVATE meridian_estimation meridian_simulation)
 endforeach()
 target_link_libraries(bend_bench PRIVATE meridian_rig)
-target_link_libraries(checks_bench PRIVATE meridian_rig)
+target_link_libraries(checks_bench PRIVATE meridian_replica meridian_rig)
 target_link_libraries(cells_bench PRIVATE meridian_cells meridian_rig)
 target_link_libraries(gaps_sweep PRIVATE meridian_cells)
 find_package(Eigen3 REQUIRED)

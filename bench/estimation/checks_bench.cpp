@@ -22,6 +22,7 @@
 #include "grid/case_file.hpp"
 #include "grid/synthetic/substations.hpp"
 #include "largest_residual.hpp"
+#include "replica/solve/area_frequencies.hpp"
 #include "rig/recomputation.hpp"
 #include "simulation/script.hpp"
 #include "simulation/world/scada.hpp"
@@ -62,6 +63,7 @@ struct Options {
   bool cold = false;
   bool live = false;
   bool signed_ahead = false;
+  bool frequencies = false;
   bool ungraded = false;
   bool weather = false;
   bool baseline = false;
@@ -175,20 +177,45 @@ struct Checked {
   double cpu_ms = 0;  // With what follows the proposal.
 };
 
+// Makes the record. Without the stations' frequencies it has none of the areas'.
+class Packer {
+ public:
+  explicit Packer(const grid::ModelPtr& model) : encoder_(model), frequencies_(*model) {}
+
+  Bytes pack(const estimator::SlotInput& input, const estimation::State& state, Team& team) {
+    return encoder_.encode({}, state, team, [&] {
+      return input.frequencies.empty() ? wire::Frequencies{} : frequencies_.of(input, state);
+    });
+  }
+
+ private:
+  wire::EstimateEncoder encoder_;
+  estimator::AreaFrequencies frequencies_;
+};
+
+std::vector<estimator::StationFrequency> frequencies_at(const simulation::World& world, Slot slot) {
+  const simulation::Moment moment = world.at(slot);
+  std::vector<estimator::StationFrequency> frequencies;
+  simulation::Report report;
+  for (grid::StationIndex station = 0; station < std::ssize(world.model().stations); ++station) {
+    world.report(moment, station, report);
+    frequencies.push_back({static_cast<float>(report.hz), static_cast<float>(report.hz_per_s)});
+  }
+  return frequencies;
+}
+
 // What a replica does from a slot's close on.
-Checked check(estimation::StateEstimator& estimator, const wire::EstimateEncoder& encoder,
-              const estimation::Readings& readings, const estimation::Remembered* shared, bool is_scored,
-              Digest& digest) {
+Checked check(estimation::StateEstimator& estimator, Packer& packer, const estimator::SlotInput& input,
+              const estimation::Remembered* shared, bool is_scored, Digest& digest) {
   // The kernel stops a real-time thread that never rests, for 50 ms in every second.
   if (sched_getscheduler(0) != SCHED_OTHER) std::this_thread::sleep_for(4ms);
   const auto stages_before = StageReport::so_far(estimator.stage_times());
   if (is_scored) name_thread("check");  // So that a profile can leave the rest out.
   const std::clock_t cpu_before = std::clock();
   const Clock::time_point closed = Clock::now();
-  Checked checked{estimator.conclude(readings, shared), {}};
+  Checked checked{estimator.conclude(input.readings, shared), {}};
   const Clock::time_point concluded = Clock::now();
-  const Digest own =
-      sha256(encoder.encode({}, *checked.state, estimator.team(), [] { return wire::Frequencies{}; }));
+  const Digest own = sha256(packer.pack(input, *checked.state, estimator.team()));
   checked.cost = {.solves = estimator.solves(),
                   .encode_ms = ms_since(concluded),
                   .wall_ms = ms_since(closed),
@@ -204,41 +231,41 @@ Checked check(estimation::StateEstimator& estimator, const wire::EstimateEncoder
 }
 
 // Checks one timestamp's readings, and adds the estimate to the digest.
-using Checker = std::function<Checked(const estimation::Readings&, bool is_scored, Digest&)>;
+using Checker = std::function<Checked(const estimator::SlotInput&, bool is_scored, Digest&)>;
 
 Checker one_solver(const grid::ModelPtr& model, const Options& options) {
-  return [model, is_cold = options.cold, encoder = std::make_shared<wire::EstimateEncoder>(model),
+  return [model, is_cold = options.cold, packer = std::make_shared<Packer>(model),
           memory = std::make_shared<estimation::Memory>(15s),
           estimator = std::make_shared<estimation::StateEstimator>(
               model, estimation::EstimatorOptions{.threads = options.threads, .is_steady = !options.cold})](
-             const estimation::Readings& readings, bool is_scored, Digest& digest) {
-    estimator->rearrange(readings.arrangement);
-    if (!is_cold) return check(*estimator, *encoder, readings, nullptr, is_scored, digest);
-    memory->learn(*model, readings);
-    const estimation::Remembered shared = memory->recall(*model, readings);
-    Checked checked = check(*estimator, *encoder, readings, &shared, is_scored, digest);
-    memory->learn(*model, readings.time, checked.state->findings, readings.switched());
+             const estimator::SlotInput& input, bool is_scored, Digest& digest) {
+    estimator->rearrange(input.readings.arrangement);
+    if (!is_cold) return check(*estimator, *packer, input, nullptr, is_scored, digest);
+    memory->learn(*model, input.readings);
+    const estimation::Remembered shared = memory->recall(*model, input.readings);
+    Checked checked = check(*estimator, *packer, input, &shared, is_scored, digest);
+    memory->learn(*model, input.readings.time, checked.state->findings, input.readings.switched());
     return checked;
   };
 }
 
 Checker five_solvers(const grid::ModelPtr& model, const Options& options) {
-  return [signed_ahead = options.signed_ahead, encoder = std::make_shared<wire::EstimateEncoder>(model),
-          turns = std::make_shared<Turns>(model, options.threads)](const estimation::Readings& readings,
+  return [signed_ahead = options.signed_ahead, packer = std::make_shared<Packer>(model),
+          turns = std::make_shared<Turns>(model, options.threads)](const estimator::SlotInput& input,
                                                                    bool is_scored, Digest& digest) {
-    estimation::StateEstimator& estimator = turns->begin(readings, signed_ahead);
-    Checked checked = check(estimator, *encoder, readings, &turns->remembered(), is_scored, digest);
-    turns->propose(readings.time, checked.state);
+    estimation::StateEstimator& estimator = turns->begin(input.readings, signed_ahead);
+    Checked checked = check(estimator, *packer, input, &turns->remembered(), is_scored, digest);
+    turns->propose(input.readings.time, checked.state);
     return checked;
   };
 }
 
 Checker largest_residual(const grid::ModelPtr& model, const Options& options) {
   return [baseline = std::make_shared<LargestResidual>(model, 0.02, options.threads)](
-             const estimation::Readings& readings, bool, Digest&) {
+             const estimator::SlotInput& input, bool, Digest&) {
     const std::clock_t cpu_before = std::clock();
     const Clock::time_point closed = Clock::now();
-    const auto state = std::make_shared<estimation::State>(baseline->estimate(readings));
+    const auto state = std::make_shared<estimation::State>(baseline->estimate(input.readings));
     return Checked{
         state, {.solves = baseline->solves(), .wall_ms = ms_since(closed)}, cpu_ms_since(cpu_before)};
   };
@@ -264,7 +291,9 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, const Ch
     for (estimation::StationReading& station : snapshot.readings.stations) {
       if (std::bernoulli_distribution(options.absent)(random)) station = {};
     }
-    Checked checked = checker(snapshot.readings, slot >= scored_from, result.digest);
+    estimator::SlotInput input{model, std::move(snapshot.readings), {}};
+    if (options.frequencies) input.frequencies = frequencies_at(world, slot);
+    Checked checked = checker(input, slot >= scored_from, result.digest);
     const estimation::State& state = *checked.state;
     if (slot < scored_from) continue;
     checked.cost.at_s = static_cast<double>(slot - options.start()) / 60;
@@ -389,6 +418,8 @@ int main(int argc, char** argv) {
       "--live", options.live,
       "As a cell: five solvers take all timestamps in turn, with one memory and nothing declared steady");
   app.add_flag("--signed-ahead", options.signed_ahead, "With --live, the signed solve precedes the close");
+  app.add_flag("--frequencies", options.frequencies, "The records have the areas' frequencies too")
+      ->excludes("--substations");
   app.add_flag("--ungraded", options.ungraded, "Only times and digests, which is quicker");
   app.add_flag("--weather", options.weather, "Add a swing, and 14% of the stations silent or late");
   app.add_flag("--baseline", options.baseline, "Also run largest-residual removal on the first timestamp");
