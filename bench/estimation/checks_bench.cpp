@@ -184,7 +184,7 @@ class Packer {
 
   Bytes pack(const estimator::SlotInput& input, const estimation::State& state, Team& team) {
     return encoder_.encode({}, state, team, [&] {
-      return input.frequencies.empty() ? wire::Frequencies{} : frequencies_.of(input, state);
+      return input.frequencies.empty() ? wire::Frequencies{} : frequencies_.of(input, state, team);
     });
   }
 

@@ -1,9 +1,11 @@
 #include "replica/solve/area_frequencies.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 #include <set>
 
+#include "estimation/gather.hpp"
 #include "grid/cell_model.hpp"
 
 namespace meridian::estimator {
@@ -165,52 +167,56 @@ AreaFrequencies::AreaFrequencies(const grid::Model& model, const grid::Structure
 // from, so it is in doubt unless all are live, and on one island.
 std::vector<Voice> AreaFrequencies::hear(const SlotInput& input, const estimation::State& state,
                                          const std::vector<bool>& used,
-                                         const std::vector<std::int32_t>& labels) const {
+                                         const std::vector<std::int32_t>& labels, Team& team) const {
   const auto is_sound = [&](const Sensor& sensor) {
     return used[sensor.channel] && is_live(input.readings.values_pu[sensor.channel]) &&
            is_live(state_at(state, sensor.bus));
   };
   const std::vector<bool> frozen = frozen_stations(model_, state);
   std::vector<Voice> voices;
-  voices.reserve(voltages_.size());
-  for (grid::StationIndex station = 0; station < std::ssize(voltages_); ++station) {
+  const auto listen = [&](grid::StationIndex station, std::vector<Voice>& heard) {
     StationFrequency says = input.frequencies[station];
     // The model's nominal frequency may be wrong, and the station's own right.
     const double nominal_hz =
         std::fmax(model_.network.nominal_hz, says.hz - input.readings.stations[station].offset_hz);
     const bool is_possible = says.hz >= lowest_hz && says.hz <= highest_of_nominal * nominal_hz;
     const auto first = std::ranges::find_if(voltages_[station], is_sound);
-    if (!is_possible || first == voltages_[station].end()) continue;
+    if (!is_possible || first == voltages_[station].end()) return;
     if (std::abs(says.hz_per_s) > rocof_max_hz_s) says.hz_per_s = no_value;
     const bool is_clear = !frozen[station] && std::ranges::all_of(voltages_[station], [&](const Sensor& one) {
       return is_sound(one) && labels[one.bus] == labels[first->bus];
     });
     const std::int32_t via = state.sole_paths.empty() ? 0 : state.sole_paths[station];
-    voices.push_back({first->bus, is_clear ? state_at(state, first->bus).status : BusStatus::contested, says,
-                      model_.stations[station].is_signed(), via != 0 ? -via : station});
-  }
+    heard.push_back({first->bus, is_clear ? state_at(state, first->bus).status : BusStatus::contested, says,
+                     model_.stations[station].is_signed(), via != 0 ? -via : station});
+  };
+  estimation::gather(team, static_cast<int>(voltages_.size()), 256, voices, listen);
   return voices;
 }
 
-wire::Frequencies AreaFrequencies::of(const SlotInput& input, const estimation::State& state) {
+wire::Frequencies AreaFrequencies::of(const SlotInput& input, const estimation::State& state, Team& team) {
   const std::vector<bool> used = used_channels(model_, state);
   const SynchronousIslands::Partition& switched = islands_.by_switching(state);
-  const std::vector<Voice> voices = hear(input, state, used, switched.labels);
+  const std::vector<Voice> voices = hear(input, state, used, switched.labels, team);
   for (auto& [number, area] : areas_) area.heard.clear();
   for (const Voice& voice : voices) {
     if (const auto area = areas_.find(bus_areas_[voice.bus]); area != areas_.end())
       area->second.heard.push_back(voice);
   }
 
-  wire::Frequencies frequencies;
-  bool has_dissent = false;
-  for (const auto& [number, area] : areas_) {
-    if (area.heard.empty()) continue;
-    const wire::AreaFrequency& whole = frequencies.areas.emplace_back(measure(number, area.heard));
-    has_dissent = has_dissent || std::ranges::any_of(area.heard, [&](const Voice& voice) {
-                    return wire::disagree(whole, only_hz(voice.says));
-                  });
+  std::vector<const std::pair<const std::int32_t, Area>*> heard;
+  for (const auto& entry : areas_) {
+    if (!entry.second.heard.empty()) heard.push_back(&entry);
   }
+  wire::Frequencies frequencies;
+  frequencies.areas.resize(heard.size());
+  std::atomic<bool> has_dissent = false;
+  team.run(static_cast<int>(heard.size()), [&](int at) {
+    const auto& [number, area] = *heard[at];
+    const wire::AreaFrequency& whole = frequencies.areas[at] = measure(number, area.heard);
+    const auto dissents = [&](const Voice& voice) { return wire::disagree(whole, only_hz(voice.says)); };
+    if (std::ranges::any_of(area.heard, dissents)) has_dissent = true;
+  });
   if (!has_dissent) {
     split(switched, voices, state, frequencies);
     return frequencies;

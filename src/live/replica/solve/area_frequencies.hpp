@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/team.hpp"
 #include "replica/gather/slot_readings.hpp"
 #include "replica/solve/synchronous_islands.hpp"
 #include "wire/estimate_record.hpp"
@@ -25,7 +26,11 @@ class AreaFrequencies {
   // The model must outlive it. Its states must have been solved with this structure.
   explicit AreaFrequencies(const grid::Model& model, const grid::Structure& structure = {});
 
-  [[nodiscard]] wire::Frequencies of(const SlotInput& input, const estimation::State& state);
+  [[nodiscard]] wire::Frequencies of(const SlotInput& input, const estimation::State& state, Team& team);
+  [[nodiscard]] wire::Frequencies of(const SlotInput& input, const estimation::State& state) {
+    Team alone(1);
+    return of(input, state, alone);
+  }
 
  private:
   struct Sensor {
@@ -40,7 +45,7 @@ class AreaFrequencies {
 
   [[nodiscard]] std::vector<Voice> hear(const SlotInput& input, const estimation::State& state,
                                         const std::vector<bool>& used,
-                                        const std::vector<std::int32_t>& labels) const;
+                                        const std::vector<std::int32_t>& labels, Team& team) const;
   void split(const SynchronousIslands::Partition& partition, std::span<const Voice> voices,
              const estimation::State& state, wire::Frequencies& frequencies) const;
 

@@ -44,8 +44,10 @@ struct SolverLane::Engine {
         wire::restate_for_model(*input.model, *arrangement, restated.emplace(*state));
     }
     const estimation::State& published = restated ? *restated : *state;
-    packed.record = std::make_shared<const Bytes>(encoder.encode(
-        std::move(label), published, estimator.team(), [&] { return frequencies.of(input, published); }));
+    packed.record =
+        std::make_shared<const Bytes>(encoder.encode(std::move(label), published, estimator.team(), [&] {
+          return frequencies.of(input, published, estimator.team());
+        }));
     packed.digest = sha256(*packed.record);
     packed_state = std::move(state);
     packed_key = key;

@@ -93,15 +93,31 @@ void SideVerdicts::vote() {
   for (Side* side : drawn) side->lost = true;
 }
 
+void SideVerdicts::list_charges() {
+  accusations_.clear();
+  quarrels_.clear();
+  Charge* accusation = accusations_.room_for(between_sides_.size() + 1);
+  Charge* quarrel = quarrels_.room_for(2 * between_sides_.size() + 1);
+  for_each_conflict([&](ChannelIndex own, ChannelIndex other) {
+    const Sides::Index side = sides_.side_of(own);
+    const Sides::Index other_side = sides_.side_of(other);
+    *accusation = *quarrel = {own, other, side, other_side};
+    accusation += other_side == Sides::trusted ? 1 : 0;
+    quarrel += std::min(side, other_side) != Sides::trusted ? 1 : 0;
+  });
+  accusations_.keep_up_to(accusation);
+  quarrels_.keep_up_to(quarrel);
+}
+
 void SideVerdicts::hear_accusers() {
   accused_.assign(layout_.channel_count, 0);
   for (Side& side : verdicts_) side.accusers = {};
-  for_each_conflict([&](ChannelIndex own, ChannelIndex other) {
+  for (const auto& [own, other, side, other_side] : accusations_.kept()) {
     const StationIndex accuser = station_of(other);
-    if (!sides_.is_trusted(other) || (guilty_[accuser] != 0 && accuser != station_of(own))) return;
-    side_of(own).accusers.add(accuser);
+    if (guilty_[accuser] != 0 && accuser != station_of(own)) continue;
+    verdicts_[side].accusers.add(accuser);
     accused_[own] = 1;
-  });
+  }
 }
 
 // One station's word is not enough against a side that fits the rest of the trusted one: that station may be
@@ -133,15 +149,19 @@ void SideVerdicts::judge_by_accusers(const Flags& suspected) {
   }
   // A known liar contradicts whoever is next to it, which says nothing against them.
   std::vector<Side*> misfits;
-  for_each_conflict([&](ChannelIndex own, ChannelIndex other) {
-    Side& side = side_of(own);
+  const auto weigh = [&](const Charge& charge) {
+    Side& side = verdicts_[charge.side];
+    const Side& rival = verdicts_[charge.other_side];
+    if (side.lost || side.accusers.any() || side.disturbed || rival.lost || suspected[charge.other] != 0)
+      return;
     // If a lone opponent fits no better, it is the likelier liar, and what both are held against may be
     // false.
-    if (side.stations > 1 && of(other).stations <= 1 && fit_of_side(other) < doubtful_fit) return;
-    if (!of(other).lost && suspected[other] == 0 && !sides_.is_trusted(own) && !side.accusers.any() &&
-        !side.disturbed && fit_of_side(own) < doubtful_fit)
-      misfits.push_back(&side);
-  });
+    if (side.stations > 1 && rival.stations <= 1 && sides_.fit_of_side(charge.other_side) < doubtful_fit)
+      return;
+    if (sides_.fit_of_side(charge.side) < doubtful_fit) misfits.push_back(&side);
+  };
+  std::ranges::for_each(accusations_.kept(), weigh);
+  std::ranges::for_each(quarrels_.kept(), weigh);
   for (Side* side : misfits) side->lost = true;
 }
 
@@ -159,10 +179,10 @@ void SideVerdicts::judge_the_rest() {
     return entry->second;
   };
   std::vector<Side*> losers;
-  for_each_conflict([&](ChannelIndex own, ChannelIndex other) {
-    Side& side = side_of(own);
-    const Side& rival = of(other);
-    if (sides_.is_trusted(own) || sides_.is_trusted(other) || side.lost) return;
+  for (const auto& [own, other, index, other_index] : quarrels_.kept()) {
+    Side& side = verdicts_[index];
+    const Side& rival = verdicts_[other_index];
+    if (side.lost) continue;
     const bool clear = side.stations >= clear_majority * rival.stations;
     if (rival.lost || guilty_[station_of(other)] != 0) {
       // Its only check has turned out false, which doesn't make it true.
@@ -175,27 +195,32 @@ void SideVerdicts::judge_the_rest() {
       if (!clear && !(island_unsigned && side.stations > rival.stations)) losers.push_back(&side);
       side.flagged |= !clear || rival.stations > 1;
     }
-  });
+  }
   for (Side* side : losers) side->lost = true;
 }
 
 // Breadth first from the sides of several stations that have this fate. It adds to what earlier calls found.
-void SideVerdicts::find_groups_nearby(bool Side::*fate) {
-  std::vector<BusIndex> queue;
-  const auto reach = [&](BusIndex bus, Nearby found) {
-    if (nearby_[bus].hops >= 0 && nearby_[bus].hops <= found.hops) return;
-    nearby_[bus] = found;
-    if (found.hops < pocket_hops) queue.push_back(bus);
+void SideVerdicts::find_groups_nearby(bool Side::* fate) {
+  queue_.resize(layout_.bus_count + 1);
+  // A bus comes into the queue once at most. Whether it does can't be predicted, so there is no branch.
+  BusIndex* last = queue_.data();
+  const auto reach = [&last, hops = hops_.data(), groups = groups_.data()](BusIndex bus, std::uint8_t far,
+                                                                           Sides::Index group) {
+    const int is_nearer = far < hops[bus] ? 1 : 0;
+    hops[bus] = std::min(hops[bus], far);
+    groups[bus] += is_nearer * (group - groups[bus]);
+    *last = bus;
+    last += is_nearer;
   };
   for (const ChannelIndex view : outsiders_) {
-    if (of(view).*fate && of(view).stations > 1 && !of(view).is_behind_a_tap())
-      reach(layout_.meters[view].seen_bus, {0, sides_.side_of(view)});
+    if (of(view).stations > 1 && of(view).*fate && !of(view).is_behind_a_tap())
+      reach(layout_.meters[view].seen_bus, 0, sides_.side_of(view));
   }
-  if (!queue.empty()) layout_.neighbours_of.fetch();
-  for (std::size_t next = 0; next < queue.size(); ++next) {
-    const Nearby here = nearby_[queue[next]];
-    for (const BusIndex neighbour : layout_.neighbours_of[queue[next]])
-      reach(neighbour, {here.hops + 1, here.group});
+  if (last != queue_.data()) layout_.neighbours_of.fetch();
+  for (const BusIndex* next = queue_.data(); next != last && hops_[*next] < pocket_hops; ++next) {
+    const std::uint8_t far = hops_[*next] + 1;
+    const Sides::Index group = groups_[*next];
+    for (const BusIndex neighbour : layout_.neighbours_of[*next]) reach(neighbour, far, group);
   }
 }
 
@@ -208,9 +233,10 @@ bool SideVerdicts::may_be_a_fault(ChannelIndex view) const {
 // Gaps and anchored buses cut a forgery into pockets, and nobody may be left to contradict some of them. A
 // misfit alone may be a real event. But one that is near a forgery, and off in the same direction, is part of
 // it.
-void SideVerdicts::share_with_pockets(bool Side::*fate) {
+void SideVerdicts::share_with_pockets(bool Side::* fate) {
   constexpr int passes_max = 4;
-  nearby_.assign(layout_.bus_count, {});
+  hops_.assign(layout_.bus_count, none_near);
+  groups_.resize(layout_.bus_count);
   bool grew = true;
   for (int pass = 0; grew && pass < passes_max; ++pass) {
     find_groups_nearby(fate);
@@ -219,10 +245,10 @@ void SideVerdicts::share_with_pockets(bool Side::*fate) {
       Side& side = side_of(view);
       if (side.*fate || side.lost || (side.disturbed && fate == &Side::jumped) || may_be_a_fault(view))
         continue;
-      const Nearby near = nearby_[layout_.meters[view].seen_bus];
-      side.*fate = near.hops >= 0 && fit_of_side(view) < pocket_fit &&
+      const BusIndex bus = layout_.meters[view].seen_bus;
+      side.*fate = hops_[bus] != none_near && fit_of_side(view) < pocket_fit &&
                    cosine_between(sides_.bend_of_side(sides_.side_of(view)),
-                                  sides_.bend_of_side(near.group)) > same_direction_cosine;
+                                  sides_.bend_of_side(groups_[bus])) > same_direction_cosine;
       grew = grew || (side.*fate && side.stations > 1);
     }
   }
@@ -239,9 +265,10 @@ void SideVerdicts::judge_lone_misfits() {
     if (side.lost || side.disturbed || may_be_a_fault(view) || side.stations > 1 || side.accusers.any() ||
         fit_of_side(view) >= false_fit)
       continue;
-    const Nearby near = nearby_[layout_.meters[view].seen_bus];
-    side.lost = near.hops < 0 || cosine_between(sides_.bend_of_side(sides_.side_of(view)),
-                                                sides_.bend_of_side(near.group)) > -same_direction_cosine;
+    const BusIndex bus = layout_.meters[view].seen_bus;
+    side.lost = hops_[bus] == none_near ||
+                cosine_between(sides_.bend_of_side(sides_.side_of(view)), sides_.bend_of_side(groups_[bus])) >
+                    -same_direction_cosine;
   }
 }
 
@@ -272,6 +299,7 @@ void SideVerdicts::judge(std::span<const Sides::Jump> jumps, const Flags& suspec
     for (const ChannelIndex view : outsiders_)
       disturbed[layout_.meters[view].seen_bus] |= of(view).disturbed ? 1 : 0;
   }
+  list_charges();
   judge_by_accusers(suspected);
   judge_the_rest();
   undecided_.clear();
@@ -279,8 +307,8 @@ void SideVerdicts::judge(std::span<const Sides::Jump> jumps, const Flags& suspec
                        [&](ChannelIndex view) { return !of(view).lost; });
   share_with_pockets(&Side::lost);
   near_plots_.resize(layout_.bus_count);
-  std::ranges::transform(nearby_, disturbed, near_plots_.begin(), [](Nearby near, std::uint8_t by_event) {
-    return near.hops >= 0 && near.hops <= rim_hops && by_event == 0;
+  std::ranges::transform(hops_, disturbed, near_plots_.begin(), [](std::uint8_t hops, std::uint8_t by_event) {
+    return static_cast<int>(hops <= rim_hops) & static_cast<int>(by_event == 0);
   });
   judge_lone_misfits();
   find_jumps(jumps);

@@ -72,12 +72,15 @@ class SideVerdicts {
   }
 
  private:
-  struct Nearby {
-    std::int32_t hops = -1;  // -1 if none is near.
-    Sides::Index group = 0;
+  // A view that is not on the trusted side, and one on another side that contradicts it.
+  struct Charge {
+    ChannelIndex own, other;
+    Sides::Index side, other_side;
   };
+  static constexpr std::uint8_t none_near = 255;  // In place of a count of hops.
 
   void describe();
+  void list_charges();
   void hear_accusers();
   void judge_by_accusers(const Flags& suspected);
   void judge_the_rest();
@@ -99,10 +102,14 @@ class SideVerdicts {
   std::vector<ViewPair> between_sides_;
   std::vector<Side> verdicts_;  // By side.
   std::vector<ChannelIndex> outsiders_;
-  std::vector<ChannelIndex> undecided_;  // Those of them that lost no quarrel.
-  Flags accused_;                        // By channel: a trusted view contradicts its view.
-  Flags guilty_;                         // By station: so plainly that its word counts against nobody.
-  std::vector<Nearby> nearby_;           // By bus.
+  std::vector<ChannelIndex> undecided_;   // Those of them that lost no quarrel.
+  Flags accused_;                         // By channel: a trusted view contradicts its view.
+  Flags guilty_;                          // By station: so plainly that its word counts against nobody.
+  Sieve<Charge> accusations_, quarrels_;  // By a trusted view, and by another.
+  // By bus: how far the nearest side of several stations with some fate is, and which.
+  std::vector<std::uint8_t> hops_;
+  std::vector<Sides::Index> groups_;
+  std::vector<BusIndex> queue_;
   Flags near_plots_;
   bool is_disturbed_ = false;  // Anywhere.
 };
