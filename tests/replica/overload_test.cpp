@@ -43,20 +43,25 @@ TEST(Overload, SomeTimestampsAreGivenUpAndTheRestAreOnTime) {
   for (std::uint64_t seed = 1; seed <= 24; ++seed) EXPECT_TRUE(count_under_overload(seed).is_good()) << seed;
 }
 
-// All five share a fifth of the cores that they took in calm. Down to a quarter, it is enough that
-// twins and head starts stop. Gives the fewest skips that named the overload in any run.
-int squeeze_and_relieve() {
-  int fewest_told = 240;
+// The fewest of 240 timestamps in any run.
+struct Squeezed {
+  int whole = 240;
+  int told = 240;  // Skips that named the overload.
+};
+
+// All five share a part of the cores that they took in calm. Down to a quarter, it is enough that twins and
+// head starts stop. At a fifth they miss some timestamps, and from about a sixth they give some up.
+Squeezed squeeze_and_relieve(int parts) {
+  Squeezed fewest;
   log::configure("test", log::Level::silent);
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(seed);
-    // An unchained key would get its tables in the very second that sets the squeeze.
     Cluster cluster(seed, {.frames_per_second = 60, .solve_time = 12ms, .always_chains = true});
     Processor processor(cluster.world);
     EXPECT_TRUE(cluster.await_ready(10s));
     for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->processor = &processor;
     cluster.world.run_for(1s);
-    processor.set_cores(processor.used_s() / 5);
+    processor.set_cores(processor.used_s() / parts);
     const Slot squeezed = cluster.present();
     cluster.world.run_for(6s);
     int whole = 0, thin = 0, told = 0;
@@ -65,8 +70,7 @@ int squeeze_and_relieve() {
       told += reason == "the estimators are overloaded";
       if (!reason) ++(cluster.audit.estimates.at({slot, 1}).absent.empty() ? whole : thin);
     }
-    EXPECT_GE(whole, 60);
-    fewest_told = std::min(fewest_told, told);
+    fewest = {std::min(fewest.whole, whole), std::min(fewest.told, told)};
     EXPECT_EQ(thin, 0);
 
     processor.set_cores(64);
@@ -77,13 +81,18 @@ int squeeze_and_relieve() {
     cluster.expect_no_skips(0, relieved);
     EXPECT_EQ(cluster.audit.violations, std::vector<std::string>{});
   }
-  return fewest_told;
+  return fewest;
 }
 
-TEST(Overload, CostsWholeTimestampsAndEndsWithItsCause) { EXPECT_GT(squeeze_and_relieve(), 0); }
+TEST(Overload, CostsWholeTimestampsAndEndsWithItsCause) {
+  EXPECT_GE(squeeze_and_relieve(5).whole, 60);
+  const Squeezed harder = squeeze_and_relieve(7);
+  EXPECT_GT(harder.told, 0);
+  EXPECT_GT(harder.whole, 0);
+}
 
 TEST(Overload, DISABLED_IsNamedByTheSkipsThatItCauses) {
-  const int told = squeeze_and_relieve();
+  const int told = squeeze_and_relieve(5).told;
   PROMISE();
   EXPECT_GE(told, 60);
 }

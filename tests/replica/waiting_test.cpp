@@ -30,11 +30,11 @@ class Waiting : public ::testing::Test {
     return slot;
   }
 
-  double solves_per_timestamp() {
+  double per_timestamp(const std::string& metric) {
     const auto total = [&] {
       double sum = 0;
       for (const SimulatedHost* replica : cluster_->with(Role::estimator))
-        sum += replica->metric_value("meridian_estimator_solves_total");
+        sum += replica->metric_value(metric);
       return sum;
     };
     const double before = total();
@@ -67,12 +67,40 @@ class Waiting : public ::testing::Test {
 
 TEST_F(Waiting, TwinsSeldomSolveWhereThatIsDearAndStillTakeOver) {
   start({.solve_time = 14ms});
-  EXPECT_LT(solves_per_timestamp(), 1.15);
+  EXPECT_LT(per_timestamp("meridian_estimator_solves_total"), 1.15);
   const Slot slot = run_to_a_slot(20ms);
   host(Role::estimator, agreement::seat_of(slot)).freeze();
   run_for(1s);
   cluster_->expect_no_skips(0, slot);
   EXPECT_LT(cluster_->audit.estimates.at({slot, 1}).age, 80ms);
+}
+
+TEST_F(Waiting, TwinsLeaveMostFramesUnread) {
+  start({.solve_time = 14ms});
+  EXPECT_LT(per_timestamp("meridian_estimator_slots_read_total"), 1.25);
+}
+
+TEST_F(Waiting, TwinsAreSentOneBatchForATimestamp) {
+  start({.solve_time = 14ms, .stations = 48});
+  for (int station = 0; station < 48; station += 4) host(Role::station, station).lag = 15ms;
+  run_for(3s);
+  std::map<std::tuple<NodeId, Slot, bool>, int> batches;  // By sender and slot, and whether to its proposer.
+  cluster_->world.on_send = [&](const SimulatedHost& from, node::Peer to, ByteView message) {
+    if (to.role != Role::estimator || from.peer().role != Role::concentrator || !wire::is_feed_batch(message))
+      return;
+    std::set<Slot> slots;
+    for (Reader reader(wire::read_feed_batch(message).records); !reader.done();)
+      slots.insert(wire::read_frame_record(reader).slot);
+    for (const Slot slot : slots)
+      ++batches[{from.self(), slot, to == host(Role::estimator, agreement::seat_of(slot)).peer()}];
+  };
+  run_for(1s);
+  cluster_->world.on_send = {};
+  std::array<double, 2> sums{};
+  for (const auto& [key, count] : batches) sums.at(std::get<bool>(key) ? 1 : 0) += count;
+  const double feeds = 60.0 * static_cast<double>(cluster_->with(Role::concentrator).size());
+  EXPECT_LT(sums[0] / feeds, 1.2);
+  EXPECT_GT(sums[1] / feeds, 1.8);
 }
 
 TEST_F(Waiting, ForTheCutoffMakesOnePromptCorrectionWhileCopiesDiffer) {

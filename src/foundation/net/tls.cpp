@@ -149,11 +149,15 @@ bool Tls::still_trusts(const SSL* session) const {
                sk_X509_value(chain, peers_ == Peers::pinned ? 0 : sk_X509_num(chain) - 1));
 }
 
-bool has_expired(const SSL* session, Instant now) {
+Instant expiry_of(const SSL* session) {
   const X509* certificate = SSL_get0_peer_certificate(session);
-  return certificate != nullptr &&
-         ASN1_TIME_cmp_time_t(X509_get0_notAfter(certificate), now.time_since_epoch() / 1s) < 0;
+  if (certificate == nullptr) return Instant::max();
+  std::tm last{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &last) != 1) return Instant::min();
+  return Instant{std::chrono::seconds{timegm(&last) + 1}};
 }
+
+bool has_expired(const SSL* session, Instant now) { return now >= expiry_of(session); }
 
 std::optional<Identity> peer_identity(const SSL* session) {
   const X509* certificate = SSL_get0_peer_certificate(session);

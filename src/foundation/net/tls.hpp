@@ -60,6 +60,8 @@ using TlsPtr = std::shared_ptr<const Tls>;
 // Nothing unless the other end showed a valid certificate with a known role.
 std::optional<Identity> peer_identity(const ssl_st* session);
 
+// The first moment at which the other end's certificate is no longer valid. Never, if it showed none.
+Instant expiry_of(const ssl_st* session);
 // Whether the other end showed a certificate whose time is over.
 bool has_expired(const ssl_st* session, Instant now);
 

@@ -31,6 +31,15 @@ bool vouches_for_time(std::uint16_t status, std::uint8_t time_quality) {
                          : (time_quality & c37118::clock_quality_mask) <= clock_quality_max;
 }
 
+// The same as `*`, for which GCC writes the phasor to memory in halves and reads it back whole. That stalls
+// the processor for longer than all else takes.
+Complex scaled(Complex phasor, Complex factor) {
+  using Pair = double __attribute__((vector_size(16)));
+  const Pair product = phasor.real() * Pair{factor.real(), factor.imag()} +
+                       phasor.imag() * Pair{-factor.imag(), factor.real()};
+  return {product[0], product[1]};
+}
+
 // A correction includes the factor's size or angle if it is near that, and nearer than to none. The rest is
 // the instrument's error, and perhaps a reversed polarity.
 Complex part_not_in(Complex correction, Complex factor) {
@@ -145,7 +154,8 @@ Decoded Decoder::decode(const wire::FrameRecord& record, std::span<Complex> valu
   const c37118::RawBlock block(layout_, c37118::body_of(record.frame));
   for (std::size_t i = 0; i < channel_count_; ++i) {
     const Source& source = sources_[i];
-    values_pu[i] = source.index < 0 ? no_phasor : block.unscaled_phasor(source.index) * source.to_per_unit;
+    values_pu[i] =
+        source.index < 0 ? no_phasor : scaled(block.unscaled_phasor(source.index), source.to_per_unit);
   }
   for (const auto& [channel, source] : later_parts_)
     values_pu[channel] += block.unscaled_phasor(source.index) * source.to_per_unit;

@@ -47,6 +47,7 @@ class Decoder {
   void prefetch() const { prefetch_bytes(sources_.data(), sources_.size() * sizeof(Source)); }
 
   [[nodiscard]] const StationConfiguration& configuration() const { return *configuration_; }
+  [[nodiscard]] FrameShape shape() const { return shape_; }
   [[nodiscard]] bool may_be_outdated() const { return may_be_outdated_; }
   [[nodiscard]] bool is_of_cfg3() const { return is_of_cfg3_; }
   // The model's channels that the configuration lacks, or names twice (Reason::channel_not_in_frame).

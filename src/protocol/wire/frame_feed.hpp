@@ -47,11 +47,14 @@ struct FeedWanted {
   // this far apart, and this long after its time.
   Duration batch_gap{};
   bool resend = true;  // The recent frames of newly wanted slots.
-  MERIDIAN_FIELDS(turns, pressure, batch_gap, resend)
+  // Bits as in `turns`. It only keeps those slots' frames, so they need no batch before the slot is complete.
+  std::uint8_t unhurried = 0;
+  MERIDIAN_FIELDS(turns, pressure, batch_gap, resend, unhurried)
 
   [[nodiscard]] Shed shed() const { return {static_cast<std::uint8_t>(turns >> feed_turns)}; }
   [[nodiscard]] bool has_turn(Slot slot) const { return (turns >> slot % feed_turns & 1) != 0; }
   [[nodiscard]] bool wants(Slot slot) const { return has_turn(slot) && !shed().includes(slot); }
+  [[nodiscard]] bool is_hurried(Slot slot) const { return (unhurried >> slot % feed_turns & 1) == 0; }
   bool operator==(const FeedWanted&) const = default;
 };
 

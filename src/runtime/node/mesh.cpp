@@ -503,11 +503,12 @@ void Mesh::tick() {
   loop_.helper().post([tls = tls_] { tls->refresh(); });
   if (const auto loaded = tls_->loaded_version(); std::exchange(judged_by_, loaded) != loaded)
     close_links_no_longer_admitted();
+  const Instant by_both_clocks = std::min(now(), wall_clock());
   for (auto& [id, link] : links_) {
     if (!link.stream->is_open()) continue;
+    if (!link.expiry) link.expiry = net::expiry_of(link.stream->session());
     // By every clock, so that no step of the machines' clocks can cut the site apart.
-    if (net::has_expired(link.stream->session(),
-                         std::min({now(), wall_clock(), link.steady_zero + steady}))) {
+    if (std::min(by_both_clocks, link.steady_zero + steady) >= *link.expiry) {
       link.close("its certificate has expired");
       continue;
     }

@@ -69,8 +69,9 @@ class Mesh {
     bool told_time = false;
     Link* partner = nullptr;  // A link's control connection, and the other way round.
     Duration last_heard{};
-    std::uint32_t life = 0;                 // See Relink. A control connection goes by its link's.
-    std::uint32_t life_heard = 0;           // Of what arrives on this connection now.
+    std::optional<Instant> expiry;  // Of its certificate. To read that at every tick takes microseconds.
+    std::uint32_t life = 0;         // See Relink. A control connection goes by its link's.
+    std::uint32_t life_heard = 0;   // Of what arrives on this connection now.
     std::optional<Duration> suspect_since;  // The Node takes it to be down.
     std::optional<net::SharingSocket::Remote> datagram_source;
     std::optional<net::DatagramSeal> seal;

@@ -184,8 +184,10 @@ void Feed::send_due(Instant now, Slot complete_through, Flush flush) {
          slot < complete_through;) {
       completes_a_turn |= replica.wanted.wants(++slot);
     }
-    const bool pressing = !replica.live.empty() && (replica.live.front().slot <= complete_through + 1 ||
-                                                    waited(replica.last_sent, later_slots_gap));
+    const auto first = std::ranges::find_if(
+        replica.live, [&wanted = replica.wanted](const Tail& tail) { return wanted.is_hurried(tail.slot); });
+    const bool pressing = first != replica.live.end() &&
+                          (first->slot <= complete_through + 1 || waited(replica.last_sent, later_slots_gap));
     const bool flushes =
         may_flush && pressing &&
         waited(std::max(replica.flushed, std::min(now, open_since)), replica.wanted.batch_gap);

@@ -148,26 +148,6 @@ const Route* Feed::route(StationId station, wire::ConfigTag tag, const grid::Mod
   return found == known->second.end() ? nullptr : make_route(table, *found, *model);
 }
 
-// Each pass asks for what the one before has found the address of. A second copy needs no decoder.
-void Feed::prefetch(std::span<const wire::FrameRecord> records, const SlotReadings& readings) {
-  Table& table = table_for(readings.model());
-  const auto for_each_route = [&](const auto& step) {
-    for (const wire::FrameRecord& record : records) {
-      if (const Route* route = table.find(record.station)) step(*route);
-    }
-  };
-  for_each_route([](const Route& route) { prefetch_object(route); });
-  for_each_route([&](const Route& route) { readings.prefetch_station(route.station); });
-  for_each_route([&](const Route& route) {
-    if (readings.has_frame(route.station)) return;
-    prefetch_object(*route.decoder);
-    readings.prefetch_values(route.station);
-  });
-  for_each_route([&](const Route& route) {
-    if (!readings.has_frame(route.station)) route.decoder->prefetch();
-  });
-}
-
 bool Feed::make_routes(const grid::ModelPtr& model, int count) {
   Table& table = table_for(*model);
   if (table.made_ahead) return false;

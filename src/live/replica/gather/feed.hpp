@@ -37,8 +37,9 @@ class Feed {
   // Null if the configuration is unknown, or if the station doesn't list this concentrator in `model`.
   // Valid until the next call.
   const Route* route(StationId station, wire::ConfigTag tag, const grid::ModelPtr& model);
-  // Starts loading all that these records will touch, so that their cache misses overlap.
-  void prefetch(std::span<const wire::FrameRecord> records, const SlotReadings& readings);
+  // Calls `take` for each record, and meanwhile loads what the next few will touch.
+  void for_each_prefetched(std::span<const wire::FrameRecord> records, const SlotReadings& readings,
+                           const auto& take);
   // Makes up to `count` routes for a model that will soon be needed. False once all are made.
   bool make_routes(const grid::ModelPtr& model, int count);
 
@@ -115,5 +116,29 @@ class Feed {
   Allowance work_{2s};         // It outlasts the link.
   std::vector<Table> tables_;  // Newest first.
 };
+
+// Each stage asks for what the one before has found the address of. A second copy needs no decoder.
+void Feed::for_each_prefetched(std::span<const wire::FrameRecord> records, const SlotReadings& readings,
+                               const auto& take) {
+  constexpr std::size_t stage_gap = 2;  // In records. Two take about as long as a cache miss.
+  Table& table = table_for(readings.model());
+  for (const wire::FrameRecord& record : records) {
+    if (const Route* route = table.find(record.station)) prefetch_object(*route);
+  }
+  for (std::size_t at = 0; at < records.size() + 3 * stage_gap; ++at) {
+    // Before the first record, the index wraps round.
+    const auto route_at = [&](std::size_t index) {
+      return index < records.size() ? table.find(records[index].station) : nullptr;
+    };
+    if (const Route* route = route_at(at)) readings.prefetch_station(route->station);
+    if (const Route* route = route_at(at - stage_gap); route && !readings.has_frame(route->station)) {
+      prefetch_object(*route->decoder);
+      readings.prefetch_values(route->station);
+    }
+    if (const Route* route = route_at(at - 2 * stage_gap); route && !readings.has_frame(route->station))
+      route->decoder->prefetch();
+    if (at >= 3 * stage_gap) take(records[at - 3 * stage_gap]);
+  }
+}
 
 }  // namespace meridian::estimator

@@ -100,16 +100,17 @@ bool Feeds::is_wanted(Slot slot) const {
   return wanted_.wants(slot) || watch_.since(last_wanted_at_[slot % wire::feed_turns]) < round_trip_max;
 }
 
-void Feeds::set_wanted(std::uint8_t turns, wire::Shed shed, wire::Pressure pressure) {
+void Feeds::set_wanted(std::uint8_t turns, std::uint8_t unhurried, wire::Shed shed, wire::Pressure pressure) {
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
     if (wanted_.has_turn(turn)) last_wanted_at_[turn] = watch_.steady();
   }
   const wire::FeedWanted wanted{
       .turns = static_cast<std::uint8_t>(turns | shed.eighths << wire::feed_turns),
       .pressure = pressure,
-      .batch_gap = std::chrono::floor<std::chrono::milliseconds>(batch_cost * std::ssize(feeds_))};
+      .batch_gap = std::chrono::floor<std::chrono::milliseconds>(batch_cost * std::ssize(feeds_)),
+      .unhurried = unhurried};
   // Wanting less can wait for the next repeat.
-  const int new_turns = turns & ~wanted_.turns;
+  const int new_turns = turns & (~wanted_.turns | (wanted_.unhurried & ~unhurried));
   const bool is_urgent = new_turns != 0 || shed < wanted_.shed() || wanted.batch_gap != wanted_.batch_gap;
   wanted_ = wanted;
   if (!is_urgent) return;

@@ -27,8 +27,8 @@ class Feeds {
 
   // Null for a concentrator that is banned or unknown.
   Feed* find(NodeId concentrator);
-  // Bit i: the slots with slot % feed_turns == i.
-  void set_wanted(std::uint8_t turns, wire::Shed shed, wire::Pressure pressure);
+  // Bit i: the slots with slot % feed_turns == i. Both sets are as in wire::FeedWanted.
+  void set_wanted(std::uint8_t turns, std::uint8_t unhurried, wire::Shed shed, wire::Pressure pressure);
   // Or was until lately. A concentrator that hasn't yet heard otherwise counts what it sends as delivered, so
   // that must be kept in case the turn comes back.
   [[nodiscard]] bool is_wanted(Slot slot) const;

@@ -17,17 +17,18 @@ using estimation::Reason;
 // before the deadline. Slow solves vary, and may follow one another, so they need longer.
 constexpr Duration overtime_max = 140ms;
 constexpr Duration last_chance_lead = 50ms;
-// The node's own thread checks a slot's signatures if they take no longer, and otherwise only the last few.
-constexpr Duration own_proofs_time_max = 4ms;
+// A slot's last signatures are checked on the node's own thread, if they are no more than this.
 constexpr std::size_t last_proofs_max = 16;
+constexpr int jobs_taken_back_max = 3;
+constexpr int tables_per_job = 8;  // Each takes about a millisecond.
 // A replica that comes to a slot's close this late has stood still, and first reads what has piled up.
 constexpr Duration stall_least = 1ms;
 constexpr Duration catching_up_max = 10ms;
 constexpr Duration grace = 25ms;  // Time for a twin that has the frames to take over.
 // Of the stations. An estimate is usable with 99% of the channels that came in time.
 constexpr double unusual_absence_max = 0.002;
-constexpr double message_cost = 10;  // In records.
-constexpr int run_records_max = 64;  // Limits are applied to this many at a time.
+constexpr double message_cost = 10;          // In records.
+constexpr std::size_t run_records_max = 64;  // Limits are applied to this many at a time.
 // Of the site's frame rate. A replica reads two fifths of the slots, from two paths, so this lets a fifth of
 // all stations be late for ever.
 constexpr double late_frames_share = 0.16;
@@ -73,8 +74,8 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
                      on_checked(frames);
                      on_proofs(now);
                    }),
-      late_proofs_(host.make_worker("late-proofs", 1, node::Priority::normal), 1,
-                   [this](Instant, std::span<SignedFrame> frames) { on_checked(frames); }),
+      late_worker_(host.make_worker("late-proofs", 1, node::Priority::normal)),
+      late_proofs_(late_worker_, 1, [this](Instant, std::span<SignedFrame> frames) { on_checked(frames); }),
       frames_taken_(frame_counter(host, "taken")),
       frames_unwanted_(frame_counter(host, "slot_not_open")),
       frames_shed_(frame_counter(host, "too_many_late")),
@@ -89,9 +90,22 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
 void Intake::on_site(site::SitePtr site) {
   site_ = std::move(site);
   verifier_ = std::make_shared<const frames::Verifier>(site_, site::estimators_secret(*site_));
-  signatures_ = signatures_in_a_slot(*site_);
   live_proofs_.set_verifier(verifier_);
   late_proofs_.set_verifier(verifier_);
+  make_tables();
+}
+
+// A few at a time, so that late frames' signatures get their turn.
+void Intake::make_tables() {
+  const auto are_made = std::make_shared<bool>();
+  late_worker_.submit(
+      [are_made, verifier = verifier_, site = site_] {
+        *are_made = verifier->make_tables(site->models.largest(), tables_per_job);
+      },
+      [this, are_made, verifier = verifier_](Instant) {
+        has_tables_ |= *are_made;
+        if (!*are_made && verifier == verifier_) make_tables();
+      });
 }
 
 bool Intake::on_message(NodeId concentrator, ByteView message) {
@@ -165,13 +179,10 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
   const Duration steady = member_.watch().steady();
   bool can_solve_ahead = false;
   for (Reader reader(batch.records); !reader.done();) {
-    // A run of records of one slot.
     const ByteView rest = reader.rest();
-    const Slot slot = wire::read_frame_record(reader).slot;
-    int count = 1;
-    for (Reader ahead = reader;
-         count < run_records_max && !ahead.done() && wire::read_frame_record(ahead).slot == slot; ++count)
-      reader = ahead;
+    read_run(reader);
+    const Slot slot = run_.front().slot;
+    const auto count = static_cast<int>(run_.size());
     const ByteView records = rest.first(rest.size() - reader.rest().size());
 
     feed.charge(count, member_.watch().steady());
@@ -190,14 +201,14 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
     if (!open->readings && open->unread_bytes + records.size() > unread_bytes_max(*open->model))
       read(slot, *open);
     if (open->readings) {
-      take_frames(via, feed, records, *open);
-      if (has_all_signed(*open)) check_proofs(true);
+      take_run(via, feed, *open);
+      if (has_all_signed(*open)) hurry_proofs();
       can_solve_ahead |= !open->closed_at && (open->has_grace || attendance(*open) > open->solved_ahead);
     } else {
       open->keep_unread(via, records);
     }
   }
-  check_proofs(false);
+  live_proofs_.dispatch(false);
   late_proofs_.dispatch(true);
   if (is_plausible(batch.complete_through))
     feed.lag = std::max<Duration>(member_.now() - latest_close(batch.complete_through + 1), 0us);
@@ -212,26 +223,38 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
 void Intake::read(Slot slot, OpenSlot& open) {
   if (open.readings) return;
   slots_read_ += 1;
+  if (open.deferral) {
+    open.deferral->read_at = member_.now();
+    open.absences_noted = open.is_read_late = member_.now() > latest_close(slot);
+  }
   open.readings.emplace(open.model, slot, site_->settings.rate).set(open.setting);
   for (const Bytes& block : std::exchange(open.unread, {})) {
     for (Reader reader(block); !reader.done();) {
       const auto via = reader.read<NodeId>();
-      const auto records = reader.read<ByteView>();
-      if (Feed* feed = feeds_.find(via)) take_frames(via, *feed, records, open);
+      Reader records(reader.read<ByteView>());
+      read_run(records);
+      if (Feed* feed = feeds_.find(via)) take_run(via, *feed, open);
       // No job can finish meanwhile, so each thread is given a large one.
       if (live_proofs_.has_full_job()) live_proofs_.dispatch(false);
     }
   }
-  live_proofs_.dispatch(true);
+  hurry_proofs();
   late_proofs_.dispatch(true);
 }
 
-void Intake::take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& open) {
-  SlotReadings& readings = *open.readings;
+// The next records of one slot.
+void Intake::read_run(Reader& reader) {
   run_.clear();
-  for (Reader reader(records); !reader.done();) run_.push_back(wire::read_frame_record(reader));
-  feed.prefetch(run_, readings);
-  for (wire::FrameRecord& record : run_) {
+  for (Reader ahead = reader; run_.size() < run_records_max && !ahead.done(); reader = ahead) {
+    // In place, as copying a record that has just been put together stalls the processor.
+    const auto* record = new (&run_.emplace_back()) wire::FrameRecord(wire::read_frame_record(ahead));
+    if (record->slot != run_.front().slot) return run_.pop_back();
+  }
+}
+
+void Intake::take_run(NodeId via, Feed& feed, OpenSlot& open) {
+  SlotReadings& readings = *open.readings;
+  feed.for_each_prefetched(run_, readings, [&](wire::FrameRecord record) {
     const Route* route = feed.route(record.station, record.config, open.model);
     if (route && route->signing == grid::Signing::none) {
       record.proof = {};
@@ -249,7 +272,7 @@ void Intake::take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& ope
                })) {
       frames_foreign_ += 1;
     }
-  }
+  });
 }
 
 bool Intake::has_all_signed(const OpenSlot& open) const {
@@ -257,28 +280,34 @@ bool Intake::has_all_signed(const OpenSlot& open) const {
          open.readings->signed_absent() - open.proofs.pending() <= usual_.signed_absent();
 }
 
-// Handing a job to another thread and back costs as much as checking it, and takes longer.
-void Intake::check_proofs(bool hurry) {
-  using trust::VerifyingKey;
-  const bool have_tables = live_proofs_.ever_taken() >= VerifyingKey::slow_uses_max * signatures_;
-  const bool are_few = static_cast<int>(signatures_) * VerifyingKey::usual_cost() <= own_proofs_time_max ||
-                       (hurry && live_proofs_.queued() <= last_proofs_max);
-  if (!have_tables || !are_few) return live_proofs_.dispatch(hurry);
-  std::vector<SignedFrame> checked = live_proofs_.check_here(hurry);
+// Other threads check signatures while this one decodes. But for the last few, handing them over and back
+// would take longer than checking them.
+void Intake::hurry_proofs() {
+  if (!has_tables_ || live_proofs_.queued() > last_proofs_max) return live_proofs_.dispatch(true);
+  std::vector<SignedFrame> checked = live_proofs_.check_here();
   on_checked(checked);
 }
 
+// A slot waits for nothing else, and a job may be waiting for a core.
+void Intake::finish_proofs() {
+  hurry_proofs();
+  for (int job = 0; has_tables_ && job < jobs_taken_back_max; ++job) {
+    std::vector<SignedFrame> checked = live_proofs_.take_a_job_back();
+    on_checked(checked);
+  }
+}
+
 void Intake::take_signed(NodeId via, const Route& route, const wire::FrameRecord& record, OpenSlot& open) {
-  const frames::StationConfiguration& configuration = route.decoder->configuration();
+  const frames::FrameShape shape = route.decoder->shape();
   const SlotRate rate = site_->settings.rate;
-  const bool is_predecessor = frames::slot_after(configuration.shape, record.frame, rate) == record.slot;
+  const bool is_predecessor = frames::slot_after(shape, record.frame, rate) == record.slot;
   if (is_predecessor && open.readings->has_frame(route.station)) return;
   const std::uint64_t fingerprint = fingerprinter_.of(record, route.more_of_hash);
   if (open.readings->holds(route.station, fingerprint)) return;
   const bool has_mac = route.signing == grid::Signing::mac;
   if (!has_mac && !open.proofs.add(route.station, is_predecessor, fingerprint, via)) return;
 
-  const auto placement = frames::place(configuration, record.frame, rate);
+  const auto placement = frames::place(shape, record.frame, rate);
   // Perhaps a well-signed frame of another time. It must not take the place of this slot's.
   if (!placement || (placement->slot != record.slot && !is_predecessor))
     return refuse(open, route.station, Reason::bad_signature);
@@ -288,10 +317,17 @@ void Intake::take_signed(NodeId via, const Route& route, const wire::FrameRecord
 
   wire::FrameRecord own = record;
   own.slot = placement->slot;  // Its key must have been valid then.
-  SignedFrame frame(open.number, route, own, fingerprint, via, record.slot);
-  frame.is_predecessor = is_predecessor;
+  const auto refusal = has_mac ? verifier_->verify(route.decoder->configuration(), own) : std::nullopt;
+  SignedFrame frame{open.number,
+                    record.slot,
+                    is_predecessor,
+                    route.station,
+                    route.decoder,
+                    fingerprint,
+                    via,
+                    refusal ? KeptRecord{} : open.keeper.keep(own),
+                    refusal};
   if (has_mac) {
-    frame.refusal = verifier_->verify(configuration, own);
     take_checked(open, std::move(frame));
   } else if (is_predecessor && frames::Verifier::is_chained(record.proof)) {
     follow(open, open.pairs.add_chained(std::move(frame)));
@@ -311,8 +347,12 @@ void Intake::queue_proof(OpenSlot& open, SignedFrame frame) {
 
 void Intake::on_checked(std::span<SignedFrame> frames) {
   for (const SignedFrame& frame : frames) {
-    prefetch_bytes(frame.encoded.data(), frame.encoded.size());
+    prefetch_bytes(frame.kept.record.frame.data(), frame.kept.size());
+    prefetch_object(*frame.decoder);
+  }
+  for (const SignedFrame& frame : frames) {
     frame.decoder->prefetch();
+    prefetch_object(frame.configuration_hash());
   }
   for (SignedFrame& frame : frames) {
     const auto found = slots_.find(frame.slot);
@@ -410,10 +450,40 @@ bool Intake::awaits_genuine_frames(Slot slot, OpenSlot& open) {
   return true;
 }
 
+void Intake::begin_overtime(Slot slot, OpenSlot& open, Duration solve) const {
+  if (open.overtime_ends) return;
+  const site::Settings& settings = site_->settings;
+  const Duration steady = member_.watch().steady();
+  const Duration overdue = member_.now() - latest_close(slot);
+  open.caught_up_at = steady + std::clamp<Duration>(overdue - stall_least, 0us, catching_up_max);
+  const Duration lead = std::max(last_chance_lead, 3 * solve);
+  open.overtime_ends = steady + std::max<Duration>(-overdue, 0us) +
+                       std::min(overtime_max, settings.deadline - lead - member_.peers().round_trip() -
+                                                  settings.wait - settings.hop);
+}
+
+// One unfinished concentrator seldom makes a slot thin, and a lying one must not put a takeover off.
+void Intake::watch(Slot slot, OpenSlot& open, Duration solve) {
+  if (open.deferral->came_at) return;
+  const Instant latest = latest_close(slot);
+  if (member_.now() < latest && !feeds_.have_finished(slot)) return member_.wake_by(latest);
+  begin_overtime(slot, open, solve);
+  if (feeds_.count_unfinished(slot) > 1) return;
+  open.deferral->came_at = member_.now();
+  for (const NodeId concentrator : feeds_.silent_for(slot)) note_unheard(open, concentrator);
+}
+
+// If it had to wait for frames once it was read, it would have done so anyway.
+Instant Intake::undeferred_close(Slot slot, const OpenSlot& open) const {
+  if (!open.deferral || open.frames_in_at > open.deferral->read_at) return *open.closed_at;
+  const Instant came = open.deferral->came_at.value_or(latest_close(slot));
+  const bool was_complete = has_usual_attendance(open) && open.readings->stations_refused() == 0;
+  return was_complete ? came : std::max(came, latest_close(slot));
+}
+
 // A slot closes when all that is expected has come, and at the latest at t + W + hop. One that is thin then
 // is left to the others in line, who may have its frames; if none has, a thin estimate is better than a skip.
 void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
-  const site::Settings& settings = site_->settings;
   const Instant now = member_.now();
   const Duration steady = member_.watch().steady();
   const Instant latest = latest_close(slot);
@@ -421,17 +491,11 @@ void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
   // By then a concentrator calls a slot complete though it has held frames back, or never resent them.
   if (!open.frames_in_at && is_past_resending(slot) && !has_usual_attendance(open)) return;
   const bool all_came = feeds_.have_finished(slot) && has_usual_attendance(open);
-  if ((all_came || now >= latest) && open.proofs.may_add_a_station(*open.readings)) check_proofs(true);
+  if ((all_came || now >= latest) && open.proofs.may_add_a_station(*open.readings)) finish_proofs();
   // A concentrator takes a forgery for the station's frame, but the genuine one follows.
   const bool complete = all_came && open.readings->stations_refused() == 0;
   if (now < latest && !complete) return member_.wake_by(latest);
-  if (!open.overtime_ends) {
-    open.caught_up_at = steady + std::clamp<Duration>(now - latest - stall_least, 0us, catching_up_max);
-    const Duration lead = std::max(last_chance_lead, 3 * solve);
-    open.overtime_ends = steady + std::max<Duration>(latest - now, 0us) +
-                         std::min(overtime_max, settings.deadline - lead - member_.peers().round_trip() -
-                                                    settings.wait - settings.hop);
-  }
+  begin_overtime(slot, open, solve);
   const bool checking = open.proofs.may_add_a_station(*open.readings);
   if (steady < *open.overtime_ends && feeds_.is_thin(slot, *open.readings)) {
     if (now >= latest) feeds_.note_thin_slot();
@@ -445,7 +509,7 @@ void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
   if (checking) return;
   open.closed_at = now;
   trace::mark(trace::Step::closed, slot, open.readings->stations_absent());
-  last_signed_absent_ = open.readings->signed_absent();
+  if (!open.is_read_late) last_signed_absent_ = open.readings->signed_absent();
   if (steady < *open.overtime_ends) feeds_.note_whole_slot();
   feeds_.explain_absences(*open.readings);
   if (open.readings->stations_absent() == 0) return;
@@ -454,7 +518,8 @@ void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
 
 void Intake::on_link_down(NodeId concentrator) {
   for (auto& [slot, open] : slots_) {
-    if (open.closed_at && open.readings && open.readings->stations_absent() > 0)
+    if (open.readings ? open.closed_at && open.readings->stations_absent() > 0
+                      : open.deferral && open.deferral->came_at)
       note_unheard(open, concentrator);
   }
 }

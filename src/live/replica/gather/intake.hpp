@@ -20,6 +20,7 @@ class Intake {
   void on_site(site::SitePtr site);
   // It has no model for an earlier slot. If the cell is new, other cells had its buses then.
   [[nodiscard]] Slot first_slot() const { return site_->models.front().from_slot; }
+  [[nodiscard]] std::size_t buses_at(Slot slot) const { return site_->model_at(slot)->network.buses.size(); }
   // True if a slot may now be ready to close, or to be solved ahead.
   bool on_message(NodeId concentrator, ByteView message);
 
@@ -32,6 +33,10 @@ class Intake {
   // For a slot that is being read. Sets frames_in_at and closed_at once they are due; otherwise asks for a
   // wake when they may be. A thin one leaves time for a solve of this length.
   void try_to_close(Slot slot, OpenSlot& open, Duration solve);
+  // In its place for a slot with a deferral, until that is read.
+  void watch(Slot slot, OpenSlot& open, Duration solve);
+  // For a closed slot: when it would have closed without a deferral.
+  [[nodiscard]] Instant undeferred_close(Slot slot, const OpenSlot& open) const;
   void on_link_down(NodeId concentrator);  // Late frames may be lost with the link.
   // Asks for the frames that a closed slot has missed. False if there is nobody to ask.
   bool recall(Slot slot, OpenSlot& open);
@@ -41,14 +46,18 @@ class Intake {
   bool on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch);
   OpenSlot* slot_for_frame(Slot slot);
   bool afford_late_frames(Feed& feed, int count);
-  void take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& open);
+  void read_run(Reader& reader);
+  void take_run(NodeId via, Feed& feed, OpenSlot& open);
   void take_signed(NodeId via, const Route& route, const wire::FrameRecord& record, OpenSlot& open);
   ProofChecker& checker_for(const OpenSlot& open);
   void queue_proof(OpenSlot& open, SignedFrame frame);
   void take_checked(OpenSlot& open, SignedFrame frame);
   void follow(OpenSlot& open, FramePairs::Progress progress);
   [[nodiscard]] bool has_all_signed(const OpenSlot& open) const;  // And some are still to be checked.
-  void check_proofs(bool hurry);
+  void hurry_proofs();
+  void finish_proofs();
+  void make_tables();
+  void begin_overtime(Slot slot, OpenSlot& open, Duration solve) const;
   void note_absences(Slot slot, OpenSlot& open, Instant latest);
   [[nodiscard]] bool has_usual_attendance(const OpenSlot& open) const;
   [[nodiscard]] bool is_held_up_by_us(Slot slot, const OpenSlot& open) const;
@@ -63,13 +72,14 @@ class Intake {
   SettingFor setting_for_;
   std::uint64_t openings_ = 0;
   Allowance late_frames_{2s};
-  std::size_t signatures_ = 0;  // In one slot.
+  bool has_tables_ = false;  // Of the keys. Without them a signature takes ten times as long.
   UsualAbsence usual_;
   int last_signed_absent_ = 0;          // From the slot that closed last.
-  std::vector<wire::FrameRecord> run_;  // Scratch space for take_frames.
+  std::vector<wire::FrameRecord> run_;  // What read_run has read.
   Fingerprinter fingerprinter_;
   std::shared_ptr<const frames::Verifier> verifier_;
   ProofChecker live_proofs_;
+  node::Worker& late_worker_;
   ProofChecker late_proofs_;  // For corrections, so that they never hold up a first version.
 
   node::Metric& frames_taken_;

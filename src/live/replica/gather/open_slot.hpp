@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <unordered_map>
 
 #include "agreement/messages.hpp"
 #include "replica/gather/frame_pairs.hpp"
@@ -28,14 +27,21 @@ class ProofsTried {
     return true;
   }
 
-  void note_queued(grid::StationIndex station) { ++queued_[station]; }
-  void note_checked(grid::StationIndex station) {
-    if (const auto found = queued_.find(station); --found->second == 0) queued_.erase(found);
+  void note_queued(grid::StationIndex station) {
+    if (std::cmp_greater_equal(station, queued_.size())) queued_.resize(station + 1);
+    if (queued_[station]++ > 0) return;
+    ++pending_;
+    begun_.push_back(station);
   }
-  [[nodiscard]] int pending() const { return static_cast<int>(queued_.size()); }  // In stations.
+  void note_checked(grid::StationIndex station) {
+    if (--queued_[station] == 0 && --pending_ == 0) begun_.clear();
+  }
+  [[nodiscard]] int pending() const { return pending_; }  // In stations.
   // Forgeries of a frame that is already in hand hold nothing up.
   [[nodiscard]] bool may_add_a_station(const SlotReadings& readings) const {
-    return !std::ranges::all_of(queued_, [&](const auto& entry) { return readings.has_frame(entry.first); });
+    return std::any_of(begun_.rbegin(), begun_.rend(), [&](grid::StationIndex station) {
+      return queued_[station] > 0 && !readings.has_frame(station);
+    });
   }
 
  private:
@@ -46,7 +52,9 @@ class ProofsTried {
   };
   std::vector<std::int32_t> last_by_place_;
   std::vector<Copy> copies_;
-  std::unordered_map<grid::StationIndex, int> queued_;
+  std::vector<std::uint16_t> queued_;      // By station.
+  std::vector<grid::StationIndex> begun_;  // Those that have had some queued since none had.
+  int pending_ = 0;
 };
 
 // The latest decided version of a slot, as far as the next one needs to know.
@@ -76,8 +84,17 @@ struct OpenSlot {
   std::size_t unread_bytes = 0;
   std::vector<int> records_by_concentrator;  // By NodeId.
 
+  // A twin that waits leaves them so until the proposal is nearly overdue, and only watches them come.
+  struct Deferral {
+    std::optional<Instant> came_at;  // The concentrators had finished.
+    std::optional<Instant> read_at;
+  };
+  std::optional<Deferral> deferral;
+  bool is_read_late = false;  // It may then have stations that are too late for first versions.
+
   std::optional<SlotReadings> readings;
   ProofsTried proofs;
+  RecordKeeper keeper;
   FramePairs pairs;
 
   std::optional<Duration>

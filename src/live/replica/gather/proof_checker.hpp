@@ -1,19 +1,18 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "frames/proof.hpp"
 #include "node/node.hpp"
 #include "replica/gather/feed.hpp"
+#include "replica/gather/record_keeper.hpp"
 
 namespace meridian::estimator {
 
 // A signed station's frame, copied out of its batch to await its proof and its pair.
 struct SignedFrame {
-  SignedFrame(std::uint64_t slot_opening, const Route& route, const wire::FrameRecord& its_record,
-              std::uint64_t its_fingerprint, NodeId concentrator, Slot for_slot);
-
-  [[nodiscard]] wire::FrameRecord record() const;  // With the slot of its own stamp.
+  [[nodiscard]] const wire::FrameRecord& record() const { return kept.record; }
   [[nodiscard]] const Digest& configuration_hash() const { return decoder->configuration().hash; }
 
   std::uint64_t opening;  // The OpenSlot::number that asked.
@@ -23,7 +22,7 @@ struct SignedFrame {
   DecoderPtr decoder;
   std::uint64_t fingerprint;
   NodeId via;
-  Bytes encoded;
+  KeptRecord kept;  // With the slot of its own stamp.
   std::optional<estimation::Reason> refusal;
 };
 
@@ -42,12 +41,18 @@ class ProofChecker {
   // Starts jobs on idle threads: only full ones, unless a slot is waiting.
   void dispatch(bool hurry);
   [[nodiscard]] bool has_full_job() const;
-  // Likewise, but it checks them now, and returns them.
-  [[nodiscard]] std::vector<SignedFrame> check_here(bool hurry);
+  // These two check signatures now, and return them: all that are queued, or those of the last job if no
+  // thread has begun that.
+  [[nodiscard]] std::vector<SignedFrame> check_here();
+  [[nodiscard]] std::vector<SignedFrame> take_a_job_back();
   [[nodiscard]] std::size_t queued() const { return queue_.size(); }
-  [[nodiscard]] std::size_t ever_taken() const { return taken_; }
 
  private:
+  struct Job {
+    std::vector<SignedFrame> frames;  // They belong to the thread that claims it.
+    std::atomic_flag claimed;
+  };
+
   std::vector<SignedFrame> take(std::size_t count);
 
   node::Worker& worker_;
@@ -55,9 +60,10 @@ class ProofChecker {
   OnChecked on_checked_;
   std::shared_ptr<const frames::Verifier> verifier_;
   std::deque<SignedFrame> queue_;
-  std::size_t queued_bytes_ = 0, taken_ = 0;
+  std::size_t queued_bytes_ = 0;
   int jobs_ = 0;
-  bool hurried_ = false;  // Until the queue is empty.
+  std::vector<std::shared_ptr<Job>> unfinished_;  // In the order of their dispatch.
+  bool hurried_ = false;                          // Until the queue is empty.
 };
 
 }  // namespace meridian::estimator

@@ -1,7 +1,5 @@
 #include "replica/gather/slot_readings.hpp"
 
-#include <sodium/crypto_shorthash.h>
-
 #include <algorithm>
 
 #include "wire/frame_feed.hpp"
@@ -17,20 +15,14 @@ std::uint16_t checksum_of(const wire::FrameRecord& record) {
   return record.frame.size() < 2 ? 0 : Reader(record.frame.last(2)).read<std::uint16_t>();
 }
 
-}  // namespace
-
-std::uint64_t Fingerprinter::of(const wire::FrameRecord& record, std::uint64_t more_of_hash) const {
-  // Each part's hash keys the next.
-  std::array key{key_[0] ^ record.config, key_[1] ^ more_of_hash};
-  for (const ByteView part : {record.frame, record.proof}) {
-    if (part.empty()) continue;
-    std::uint64_t hash = 0;
-    crypto_shorthash(reinterpret_cast<unsigned char*>(&hash), part.data(), part.size(),
-                     reinterpret_cast<const unsigned char*>(key.data()));
-    key[0] = hash;
-  }
-  return key[0];
+// A decoder writes only its own station's places, so the rest needn't be copied or cleared.
+std::span<BreakerReading> scratch_breakers(const grid::Model& model) {
+  thread_local std::vector<BreakerReading> breakers;
+  breakers.resize(model.breakers.size());
+  return breakers;
 }
+
+}  // namespace
 
 SlotReadings::SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate) : copies_(model->stations.size()) {
   estimation::Readings readings(*model, rate.time_of(slot));
@@ -120,7 +112,7 @@ bool SlotReadings::merge_into_main(grid::StationIndex station, const frames::Dec
   if (checksum_of(record) != spec.checksum) return false;
   const estimation::Readings& main = input_->readings;
   std::vector<Complex> values_pu(spec.channel_count);
-  std::vector<BreakerReading> breakers = main.breakers;
+  const std::span breakers = scratch_breakers(model());
   const frames::Decoded decoded = decoder.decode(record, values_pu, breakers);
   const auto are_same = [](double one, double other) {
     return one == other || (std::isnan(one) && std::isnan(other));
@@ -131,7 +123,9 @@ bool SlotReadings::merge_into_main(grid::StationIndex station, const frames::Dec
   for (std::size_t phasor = 0; phasor < pmu.phasors.size(); ++phasor)
     rounding = std::max(rounding, c37118::scale_rounding(pmu, phasor));
   const bool agrees =
-      decoded.unusable == main.stations[station].unusable && breakers == main.breakers &&
+      decoded.unusable == main.stations[station].unusable &&
+      std::ranges::all_of(model().breakers_of(station),
+                          [&](grid::BreakerIndex i) { return breakers[i] == main.breakers[i]; }) &&
       (decoded.unusable || (are_same(static_cast<float>(decoded.frequency_hz), frequency.hz) &&
                             are_same(static_cast<float>(decoded.rocof_hz_s), frequency.hz_per_s))) &&
       std::ranges::equal(
@@ -203,7 +197,7 @@ void SlotReadings::add_rival(grid::StationIndex station, const frames::Decoder& 
 
   estimation::Readings& readings = writable().readings;
   estimation::RivalCopy rival{station, via, std::vector<Complex>(copies.channel_count)};
-  std::vector<BreakerReading> breakers = readings.breakers;
+  const std::span breakers = scratch_breakers(model());
   const bool usable = !decoder.decode(record, rival.values_pu, breakers).unusable;
 
   if (usable && !has_usable_frame(station)) {

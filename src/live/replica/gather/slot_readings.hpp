@@ -1,23 +1,10 @@
 #pragma once
 
-#include <array>
-
 #include "frames/decoder.hpp"
+#include "replica/gather/fingerprinter.hpp"
 #include "switching/setting.hpp"
 
 namespace meridian::estimator {
-
-// Tells frames apart without keeping them. The hash is keyed, so a forger can't aim at a genuine frame's.
-class Fingerprinter {
- public:
-  Fingerprinter(std::uint64_t secret_a, std::uint64_t secret_b) : key_{secret_a, secret_b} {}
-
-  // `more_of_hash` continues record.config, so that 128 bits stand for the configuration.
-  [[nodiscard]] std::uint64_t of(const wire::FrameRecord& record, std::uint64_t more_of_hash = 0) const;
-
- private:
-  std::array<std::uint64_t, 2> key_;
-};
 
 struct StationFrequency {
   float hz = no_value;

@@ -143,6 +143,9 @@ void Corrections::advance_prompt() {
   for (auto entry = slots_.upper_bound(member_.slot_at(-settings_.deadline)); entry != slots_.end();
        ++entry) {
     auto& [slot, open] = *entry;
+    if (open.deferral && open.decided.version > 0 &&
+        is_ours_to_correct(slot, open, prompt_author_silence_max))
+      intake_.read(slot, open);
     if (open.decided.version > 0 && open.readings &&
         is_ours_to_correct(slot, open, prompt_author_silence_max) && is_prompt_version_due(slot, open) &&
         has_more(slot, open)) {

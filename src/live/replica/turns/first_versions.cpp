@@ -28,7 +28,6 @@ constexpr Duration solve_memory = 1s;
 // is cheap. The size counts too, as head starts hide a solve's length. See journal/waiting-twin.md.
 constexpr std::size_t eager_buses_max = 900;
 constexpr Duration eager_solve_max = 8ms;
-
 // To stand in from third place or later has the concentrators send several slots, and a slot read and solved,
 // just when the cell is short of time. After doing that for nothing, a replica puts it off to the last
 // moment for this long.
@@ -178,8 +177,8 @@ bool FirstVersions::is_ours_to_propose(Slot slot) const {
   return member_.line().awaited_ahead(slot) == 0 || duty(slot, place(slot)) == Duty::overdue;
 }
 
-bool FirstVersions::waits_as_twin(Slot slot, const OpenSlot& open) const {
-  const bool is_dear = open.model->network.buses.size() > eager_buses_max || typical_solve_ > eager_solve_max;
+bool FirstVersions::waits_as_twin(Slot slot) const {
+  const bool is_dear = intake_.buses_at(slot) > eager_buses_max || typical_solve_ > eager_solve_max;
   // A takeover after the wait must leave the third in line its time. But solves that have grown slow are no
   // reason to make twice as many.
   const Duration takeover = 2 * (std::min(typical_solve_, timetable_step) + member_.peers().round_trip());
@@ -189,11 +188,28 @@ bool FirstVersions::waits_as_twin(Slot slot, const OpenSlot& open) const {
 }
 
 // It counts from our own close, as frames that were late here were most likely late at the proposer too.
+Instant FirstVersions::end_of_wait(Slot slot, Instant close) const {
+  const Instant last_chance = last_start_for(slot, typical_solve_ * 3 / 2 + timetable_step / 2);
+  return std::min(close + typical_solve_ + member_.voter().patience() + twin_wait_.margin(), last_chance);
+}
+
+bool FirstVersions::may_defer_reading(Slot slot) const {
+  return place(slot) == 1 && has_time_as_twin(slot) && waits_as_twin(slot);
+}
+
+// Reading costs a sixth of a timestamp's work, and is seldom of use.
+bool FirstVersions::defers_reading(Slot slot, OpenSlot& open) {
+  if (open.readings || !may_defer_reading(slot)) return false;
+  if (!open.deferral) open.deferral.emplace();
+  const Instant until = end_of_wait(slot, open.deferral->came_at.value_or(intake_.latest_close(slot))) -
+                        twin_wait_.reading_lead();
+  if (member_.now() < until) member_.wake_by(until);
+  return member_.now() < until;
+}
+
 bool FirstVersions::has_waited(Slot slot, const OpenSlot& open) const {
   if (!open.closed_at) return false;
-  const Instant last_chance = last_start_for(slot, typical_solve_ * 3 / 2 + timetable_step / 2);
-  const Instant until = std::min(
-      *open.closed_at + typical_solve_ + member_.voter().patience() + twin_wait_.margin(), last_chance);
+  const Instant until = end_of_wait(slot, intake_.undeferred_close(slot, open));
   if (member_.now() < until) member_.wake_by(until);
   return member_.now() >= until;
 }
@@ -267,19 +283,26 @@ void FirstVersions::plan() {
     const bool admitted = due && can_finish(slot, (starts_late ? 3 : 2) * typical_solve_);
     const bool is_read = known != slots_.end() && known->second.readings;
     const bool reads = admitted && (is_read || !has_backlog(duty(slot, ours)));
-    if ((ours < holders || reads) && !intake_.is_past_resending(slot))
+    if ((ours < holders || reads) && !intake_.is_past_resending(slot)) {
       wanted_until_[slot % wire::feed_turns] = steady + wanting_linger;
+      if (ours != 1 || (!may_defer_reading(slot) && slot > member_.slot_at(-settings_.wait)))
+        hurried_until_[slot % wire::feed_turns] = steady + wanting_linger;
+    }
     if (!admitted) continue;
     // Promises void the round of whoever is ahead, so only the proposer gathers them early.
     if (ours == 0) member_.voter().prepare({slot, 1});
     OpenSlot& open = intake_.open(slot);
-    if (!reads) continue;
+    if (!reads || defers_reading(slot, open)) continue;
     open.stands_in |= !is_read && ours >= holders;
     intake_.read(slot, open);
   }
-  std::uint8_t turns = 0;
-  for (int turn = 0; turn < wire::feed_turns; ++turn) turns |= (wanted_until_[turn] > steady) << turn;
-  feeds_.set_wanted(turns, member_.given_up().shed(), member_.pressure());
+  const auto turns_of = [&](const auto& until) {
+    std::uint8_t turns = 0;
+    for (int turn = 0; turn < wire::feed_turns; ++turn) turns |= (until[turn] > steady) << turn;
+    return turns;
+  };
+  const std::uint8_t turns = turns_of(wanted_until_);
+  feeds_.set_wanted(turns, turns & ~turns_of(hurried_until_), member_.given_up().shed(), member_.pressure());
   advance();
 }
 
@@ -294,15 +317,19 @@ void FirstVersions::advance() {
       member_.wake_by(intake_.latest_close(slot));
       break;
     }
+    if (open.deferral && !open.readings && !open.deferral->came_at) {
+      intake_.watch(slot, open, typical_solve_);
+      if (open.deferral->came_at && !defers_reading(slot, open)) member_.wake_by(member_.now());
+    }
     if (!open.readings || is_given_up(slot)) continue;
     const bool was_closed = open.closed_at.has_value();
     intake_.try_to_close(slot, open, typical_solve_);
-    if (!was_closed && open.closed_at && *open.closed_at < intake_.latest_close(slot) + timetable_step / 2)
+    if (!was_closed && open.closed_at && !open.is_read_late &&
+        *open.closed_at < intake_.latest_close(slot) + timetable_step / 2)
       recollection_.on_closed(*open.model, open.readings->so_far());
     if (!awaits_solve(slot, open)) continue;
     const Duty ours = duty(slot, place(slot));
-    if ((ours == Duty::twin || place(slot) == 1) && waits_as_twin(slot, open) && !has_waited(slot, open))
-      continue;
+    if ((ours == Duty::twin || place(slot) == 1) && waits_as_twin(slot) && !has_waited(slot, open)) continue;
     if (ours != Duty::turn && yields_to_our_turn(slot)) continue;
     if (ours < chosen_duty && open.closed_at) {
       if (awaits_last_words(slot, open)) continue;
@@ -346,8 +373,7 @@ void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::
   if (!value.record) return advance();
   if (const auto found = slots_.find(key.slot); found != slots_.end() && found->second.solved_version == 1) {
     const int ahead = member_.line().awaited_ahead(key.slot);
-    const bool waited =
-        ahead == 1 && waits_as_twin(key.slot, found->second) && has_waited(key.slot, found->second);
+    const bool waited = ahead == 1 && waits_as_twin(key.slot) && has_waited(key.slot, found->second);
     trace::mark(trace::Step::proposed, key.slot);
     member_.voter().offer(key, value, waited || is_ours_to_propose(key.slot) ? 0 : ahead);
     found->second.solved_at = member_.now();
@@ -375,8 +401,9 @@ void FirstVersions::on_decided(Slot slot, const OpenSlot& open, bool ours) {
     rests_until_ = member_.watch().steady() + standing_in_rest;
     wanted_until_[slot % wire::feed_turns] = {};
   }
-  if (open.closed_at && place(slot) == 1 && waits_as_twin(slot, open))
+  if ((open.closed_at || open.deferral) && place(slot) == 1 && waits_as_twin(slot))
     twin_wait_.note_proposal(open.solved_version > 0, typical_solve_);
+  if (!ours && open.deferral) twin_wait_.note_reading(open.readings.has_value());
   if (!ours || !open.solved_at || !open.closed_at) return;
   frames_time_.observe(*open.frames_in_at - time);
   proofs_time_.observe(*open.closed_at - *open.frames_in_at);

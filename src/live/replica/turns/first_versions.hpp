@@ -14,7 +14,7 @@ namespace meridian::estimator {
 // Timetable. A slot's proposer and its twin take its frames as they come. Each of the others
 // asks for them at a time that follows from its place in the line, and takes the slot over once they are in.
 // The twin first allows for the proposer's value to come: after its own solve if that is cheap, or else
-// before.
+// before, and then it leaves the frames unread until that value is nearly overdue.
 //
 // Admission. Our own turns go first, then slots that are overdue, and then the twin's. Nothing is begun while
 // such work waits, or that can't be finished by the deadline.
@@ -62,7 +62,10 @@ class FirstVersions {
   [[nodiscard]] bool awaits_solve(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] bool is_given_up(Slot slot) const { return member_.given_up().includes(slot); }
   [[nodiscard]] bool is_ours_to_propose(Slot slot) const;
-  [[nodiscard]] bool waits_as_twin(Slot slot, const OpenSlot& open) const;
+  [[nodiscard]] bool waits_as_twin(Slot slot) const;
+  [[nodiscard]] bool may_defer_reading(Slot slot) const;
+  [[nodiscard]] Instant end_of_wait(Slot slot, Instant close) const;
+  bool defers_reading(Slot slot, OpenSlot& open);
   [[nodiscard]] bool has_waited(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] bool awaits_last_words(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] Duration time_queued(Slot slot, const OpenSlot& open) const;
@@ -85,7 +88,7 @@ class FirstVersions {
   Duration solve_began_at_{};
   Duration typical_solve_{};
   Duration rests_until_{};  // From standing in. Steady.
-  std::array<Duration, wire::feed_turns> wanted_until_{};
+  std::array<Duration, wire::feed_turns> wanted_until_{}, hurried_until_{};
 
   StageTime frames_time_;
   StageTime proofs_time_;

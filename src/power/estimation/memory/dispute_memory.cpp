@@ -17,10 +17,17 @@ bool is_drawn_for_retrials(Instant time) {
   return static_cast<std::uint64_t>(time.time_since_epoch().count()) * 0x9E37'79B9'7F4A'7C15ULL >> 61 == 0;
 }
 
-std::vector<bool> named_channels(const grid::Model& model, std::span<const Finding> findings) {
+bool is_of_other_station(const Finding& finding, const std::vector<bool>& stations) {
+  const auto index = static_cast<std::size_t>(finding.index);
+  return finding.subject == Subject::station && index < stations.size() && !stations[index];
+}
+
+// It passes over findings on whole stations that aren't among `stations`.
+std::vector<bool> named_channels(const grid::Model& model, const std::vector<bool>& stations,
+                                 std::span<const Finding> findings) {
   std::vector<bool> found(model.channels.size());
   for (const Finding& finding : findings) {
-    if (concerns_refused_copy(finding)) continue;
+    if (concerns_refused_copy(finding) || is_of_other_station(finding, stations)) continue;
     const auto [first, last] = channels_of(model, finding);
     std::fill(found.begin() + first, found.begin() + last, true);
   }
@@ -29,7 +36,22 @@ std::vector<bool> named_channels(const grid::Model& model, std::span<const Findi
 
 }  // namespace
 
+void DisputeMemory::turn_to(const grid::Model& model) {
+  if (std::exchange(model_, model.hash) == model.hash && is_signed_.size() == model.channels.size()) return;
+  is_signed_.clear();
+  for (const grid::Channel& channel : model.channels)
+    is_signed_.push_back(model.stations[channel.station].is_signed());
+  stations_.clear();
+  for (const grid::Station& station : model.stations) stations_.push_back(station.is_signed());
+  for (auto& [name, entry] : entries_) {
+    entry.channel.reset();
+    if (const grid::StationIndex station = model.find_station(name.station); station >= 0)
+      stations_[station] = true;
+  }
+}
+
 void DisputeMemory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings) {
+  turn_to(model);
   // Corrections come in between, and say nothing of how quickly the timestamps do.
   if (time > latest_ || time < latest_ - pace_memory) interval_ = abs(time - std::exchange(latest_, time));
   std::erase_if(entries_, [&](const auto& entry) {
@@ -37,10 +59,9 @@ void DisputeMemory::learn(const grid::Model& model, Instant time, std::span<cons
   });
   for (const Finding& finding : findings) {
     if (!begins_dispute(finding.reason) && finding.reason != Reason::quarantined) continue;
-    for (auto [index, last] = channels_of(model, finding); index < last; ++index) {
+    for (auto [index, last] = channels_of(model, finding); index < last && is_signed_[index]; ++index) {
       const grid::Channel& channel = model.channels[index];
       const grid::Station& station = model.stations[channel.station];
-      if (!station.is_signed()) break;
       Entry& entry = entries_.try_emplace({station.id, channel.name}, Entry{time, time}).first->second;
       // What this memory has seen end stays ended, or replicas would keep reminding each other.
       if (finding.reason == Reason::quarantined) continue;
@@ -49,11 +70,11 @@ void DisputeMemory::learn(const grid::Model& model, Instant time, std::span<cons
     }
   }
   if (entries_.empty() && !vouched_) return;
-  const std::vector<bool> is_named = named_channels(model, findings);
+  const std::vector<bool> is_named = named_channels(model, stations_, findings);
   for (auto& [name, entry] : entries_) {
     if (time <= entry.last_seen || time < entry.since + spreading_time || time >= entry.until) continue;
-    if (const grid::ChannelIndex channel = find_channel(model, name); channel < 0 || !is_named[channel])
-      entry.until = time;
+    if (!entry.channel) entry.channel = find_channel(model, name);
+    if (*entry.channel < 0 || !is_named[*entry.channel]) entry.until = time;
   }
   if (!vouched_) return;
   for (const grid::Station& station : model.stations) {
@@ -89,6 +110,7 @@ std::vector<ChannelName> DisputeMemory::standing() const {
 }
 
 void DisputeMemory::restore(std::span<const ChannelName> channels) {
+  model_.reset();
   for (const ChannelName& name : channels) entries_.try_emplace(name, Entry{Instant::min(), Instant::min()});
 }
 

@@ -35,10 +35,17 @@ class DisputeMemory {
  private:
   struct Entry {
     Instant since, last_seen;
-    Instant until = Instant::max();  // When an estimate next had nothing against it.
+    Instant until = Instant::max();             // When an estimate next had nothing against it.
+    std::optional<grid::ChannelIndex> channel;  // In the model that it last learnt from. -1 if it has none.
   };
 
+  void turn_to(const grid::Model& model);
+
   std::map<ChannelName, Entry> entries_;
+  // Every replica learns from every version, and the model's own tables have left the cache by then.
+  std::optional<Digest> model_;
+  std::vector<bool> is_signed_;  // By channel.
+  std::vector<bool> stations_;   // Those that are signed, or have an entry from when they were.
   Instant latest_;
   Duration interval_ = Duration::max();  // From the timestamp before that.
   std::optional<std::set<StationId>> vouched_;

@@ -22,15 +22,20 @@ class NearbyFrames {
   struct Place {
     grid::StationIndex station;
     grid::ChannelIndex channel;
-    std::size_t column;
+    std::uint32_t column;
   };
-  using Frame = std::vector<std::complex<float>>;  // By column. NaN for no value.
+  using Values = std::vector<std::complex<float>>;  // By column. NaN for no value.
+  struct Frame {
+    Values values;
+    std::vector<float> sizes;  // Of those. Each is needed at dozens of timestamps.
+  };
 
   const std::vector<Place>& places_in(const grid::Model& model);
-  [[nodiscard]] Frame nearest_to(Instant time, Duration gap_min, std::vector<std::size_t> columns) const;
+  void find_nearest(Instant time, Duration gap_min, std::vector<std::uint32_t> columns,
+                    const auto& found) const;
 
   Duration reach_;
-  std::map<Name, std::size_t> columns_;
+  std::map<Name, std::uint32_t> columns_;
   std::map<Digest, std::vector<Place>> places_;
   std::map<Instant, Frame> frames_;
 };
