@@ -1,4 +1,4 @@
-foreach(program bend_bench cells_bench checks_bench event_sweep fault_sweep gaps_sweep taps_bench switching_bench write_readings)
+foreach(program bend_bench cells_bench checks_bench event_sweep fault_sweep gaps_sweep storm_sweep taps_bench switching_bench write_readings)
   add_executable(${program} ${program}.cpp)
   target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${program} PRIVATE meridian_estimation meridian_simulation)

@@ -23,6 +23,8 @@ class RecentMove : public ::testing::Test {
       Readings readings = sketch_.read(*model_, time_);
       for (Complex& value_pu : readings.values_pu) value_pu *= std::polar(1.0, 0.3 * to_seconds(time_));
       readings.values_pu[1] *= std::polar(1.0, error_rad);
+      for (const grid::ChannelIndex liar : liars_)
+        readings.values_pu[liar] *= std::polar(1.0, error_rad * liar);
       bus = estimator.estimate(readings).buses[1];
     }
     EXPECT_EQ(bus.status, BusStatus::unchecked);
@@ -32,6 +34,7 @@ class RecentMove : public ::testing::Test {
   testing::Sketch sketch_{{1, std::polar(1.0, -0.004)}};
   grid::ModelPtr model_;
   Duration time_ = 1h;
+  std::vector<grid::ChannelIndex> liars_;  // They are off whenever that clock is.
 };
 
 TEST_F(RecentMove, IsCoveredForMinutesAndThenBelieved) {
@@ -39,8 +42,48 @@ TEST_F(RecentMove, IsCoveredForMinutesAndThenBelieved) {
   const double calm_sigma_pu = watch(estimator, 90, 0).sigma_pu;
   EXPECT_LT(calm_sigma_pu, 0.003);
   EXPECT_NEAR(watch(estimator, 1, 0.1).sigma_pu, 0.05, 0.002);
-  EXPECT_GT(6 * watch(estimator, 6 * 60, 0.1).sigma_pu, 0.1);
-  EXPECT_NEAR(watch(estimator, 5 * 60, 0.1).sigma_pu, calm_sigma_pu, 1e-5);
+  EXPECT_GT(6 * watch(estimator, 10 * 60, 0.1).sigma_pu, 0.1);
+  EXPECT_NEAR(watch(estimator, 25 * 60, 0.1).sigma_pu, calm_sigma_pu, 1e-5);
+}
+
+TEST_F(RecentMove, IsCoveredForTenMinutesWhateverItsSize) {
+  sketch_.draft.channels[1].sigma_rel = 0.001;
+  model_ = testing::without_limits(sketch_.draft);
+  for (const double error_rad : {0.0105, 0.015, 0.03, 0.1, 0.5}) {
+    StateEstimator estimator(model_, testing::steady);
+    ASSERT_LT(6 * watch(estimator, 5, 0).sigma_pu, 0.01);
+    EXPECT_GT(6 * watch(estimator, 10 * 60, error_rad).sigma_pu, error_rad);
+  }
+}
+
+TEST_F(RecentMove, IsNotBelievedWhileManyStationsAreAccused) {
+  constexpr grid::BusIndex far_bus = 7;
+  sketch_ = testing::Sketch(std::vector<Complex>(far_bus + 1, 1));
+  for (grid::BusIndex bus = 0; bus <= far_bus; ++bus) {
+    if (bus > 0) sketch_.line(bus == 2 ? 0 : bus - 1, bus);
+    sketch_.station(bus == 1 ? grid::Signing::none : grid::Signing::ed25519);
+    sketch_.voltage(bus);
+  }
+  while (liars_.size() < 10) {
+    sketch_.station();
+    liars_.push_back(static_cast<grid::ChannelIndex>(sketch_.draft.channels.size()));
+    sketch_.voltage(far_bus);
+  }
+  model_ = testing::without_limits(sketch_.draft);
+  StateEstimator estimator(model_, testing::steady);
+  watch(estimator, 5, 0);
+  EXPECT_NEAR(watch(estimator, 3600, 0.1).sigma_pu, 0.05, 0.002);
+  EXPECT_LT(watch(estimator, 60, 0).sigma_pu, 0.003);
+}
+
+TEST_F(RecentMove, IsNoneIfTheValueOnlyDrifts) {
+  constexpr double drift_rad_s = 0.009 / 60;
+  for (const Duration gap : {0s, 59s}) {
+    StateEstimator estimator(model_, testing::steady);
+    const double calm_sigma_pu = watch(estimator, 5, 0).sigma_pu;
+    for (const Duration began = time_; time_ < began + 20min; time_ += gap)
+      ASSERT_LT(watch(estimator, 1, drift_rad_s * to_seconds(time_ - began)).sigma_pu, calm_sigma_pu + 1e-4);
+  }
 }
 
 TEST_F(RecentMove, EndsAsSoonAsTheValueIsBack) {

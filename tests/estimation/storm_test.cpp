@@ -6,6 +6,7 @@
 #include "estimation/fixtures.hpp"
 #include "estimation/full/weights.hpp"
 #include "estimation/memory/usual_steps.hpp"
+#include "estimation/storm_sweep.hpp"
 #include "grid/case_file.hpp"
 #include "support/files.hpp"
 
@@ -354,6 +355,17 @@ TEST(Storm, ALeafsVoltageIsNotOverruledByOneWrongCurrent) {
               std::abs(leaf.voltage_pu - sketch.voltages_pu[4]) < 0.01);
   EXPECT_TRUE(testing::has_finding(state, Subject::channel, 7, Verdict::excluded) ||
               testing::has_finding(state, Subject::channel, 7, Verdict::flagged));
+}
+
+TEST(StormSweeps, LeaveNoWrongValueInMinutesWithFiveSolversInTurn) {
+  const simulation::Scenario storm = simulation::parse_scenario(shipped("storm"), "storm");
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    const grid::ModelPtr model = testing::trial_model(grid::generate_network(300, seed), seed);
+    const testing::StormScore score =
+        testing::StormSweep(model, storm, {.seed = seed, .calm_s = 5, .seconds = 120, .every = 23}).run();
+    EXPECT_GT(score.values, 250 * 200);
+    EXPECT_EQ(score.listed, std::vector<std::string>{});
+  }
 }
 
 }  // namespace

@@ -27,14 +27,15 @@ constexpr float first_look_s = 0.25F;
 constexpr std::uint8_t first_looks = 3;  // By then a frozen reading has been seen to repeat.
 constexpr float settling_s = 1;          // Until then, the usual voltage is the plain mean.
 constexpr float averaging_s = 60;
-// A move is believed at this rate, which is above a daily load curve's, or with this time constant if that is
-// quicker.
-constexpr float believed_pu_s = 0.01F / 60;
+// The usual voltage keeps within this of one that drifts by 0.01 pu a minute, which is above a daily load
+// curve's pace. No move as small is needed to cover an error of 0.01 pu.
+constexpr float drift_lag_pu = 0.01F / 3;
+constexpr float following_drift_s = 20;
+// A larger move was no drift. With this time constant, six sigmas cover it for 11 minutes, whatever its size.
 constexpr float believing_move_s = 600;
-
-float believed_share(float move_pu, float seconds) {
-  return seconds * std::max(believed_pu_s / std::max(move_pu, 1e-9F), 1 / believing_move_s);
-}
+// While so many stations are accused, and at least this share of them, liars who aren't are to be expected.
+constexpr int crowd_stations_least = 8;
+constexpr int stations_per_crowd = 50;
 
 float length_of(std::complex<float> value) { return std::sqrt(std::norm(value)); }
 
@@ -58,6 +59,8 @@ RecentMoves::RecentMoves(const Layout& layout, const ShownTies& ties, bool widen
     : layout_(layout),
       ties_(ties),
       widens_(widens),
+      crowd_(std::max(crowd_stations_least,
+                      static_cast<int>(layout.model->stations.size()) / stations_per_crowd)),
       usual_(layout.bus_count),
       narrow_sigmas_pu_(layout.bus_count) {}
 
@@ -85,6 +88,13 @@ bool RecentMoves::may_lead(BusIndex bus, const Selection& selection) const {
 float RecentMoves::gap_s_before(Instant time) const {
   constexpr float first_gap_s = 0.01F;
   return last_ == Instant::min() ? first_gap_s : std::max(0.0F, static_cast<float>(to_seconds(time - last_)));
+}
+
+// Time is no evidence for a move while an attack is seen to go on.
+float RecentMoves::believed_share(float move_pu, float gap_s) const {
+  const float drift_share = gap_s / following_drift_s;
+  if (move_pu < drift_lag_pu * (1 + drift_share)) return std::min(drift_share, 1.0F);
+  return accused_ < crowd_ ? std::min(gap_s / believing_move_s, 1.0F) : 0;
 }
 
 RecentMoves::Phasor RecentMoves::turn_of(std::span<const BusIndex> some,
@@ -185,7 +195,7 @@ bool RecentMoves::is_sharp(BusIndex bus) const { return narrow_sigmas_pu_[bus] <
 void RecentMoves::widen(Instant time, const Selection& selection, const solver::Solution& full,
                         std::span<BusState> buses) {
   mark_borne_out(layout_, full, selection, borne_out_);
-  accused_ = selection.accused_stations(2);
+  accused_ = selection.accused_stations(crowd_);
   find_frames(selection, buses);
   const float gap_s = gap_s_before(time);
   const float fading = std::exp(-gap_s / peak_fading_s);
@@ -202,7 +212,7 @@ void RecentMoves::widen(Instant time, const Selection& selection, const solver::
     if (usual.watched_s == 0) continue;
     const Frame& frame = frames_[frame_of_[bus]];
     float move_pu = move_of(bus, state, frame.factor);
-    move_pu *= std::max(0.0F, 1 - believed_share(move_pu, gap_s));
+    move_pu *= 1 - believed_share(move_pu, gap_s);
     if (accused_ > 0) move_pu = std::max(move_pu, peak_share * fading * usual.peak_pu);
     double sigma_pu = move_pu / sigmas_in_a_move + frame.sigma_pu;
     if (state.status == BusStatus::anchored && move_pu < anchored_move_min_pu) sigma_pu = 0;
@@ -244,10 +254,11 @@ void RecentMoves::remember(Instant time, std::span<const BusState> buses) {
       const Phasor miss_pu =
           quotient_of(Phasor(buses[bus].voltage_pu), frames_[frame_of_[bus]].factor) - usual.voltage_pu;
       const float move_pu = length_of(miss_pu);
-      const float most = usual.watched_s < settling_s ? 1 : believed_share(move_pu, gap_s);
+      const float share =
+          usual.watched_s < settling_s ? gap_s / (usual.watched_s + gap_s) : believed_share(move_pu, gap_s);
       if (usual.watched_s > 0) usual.peak_pu = std::max(usual.peak_pu, move_pu);
       usual.watched_s = std::min(usual.watched_s + gap_s, averaging_s);
-      usual.voltage_pu += std::min({gap_s / usual.watched_s, most, 1.0F}) * miss_pu;
+      usual.voltage_pu += share * miss_pu;
       if (usual.sharp_looks < first_looks && is_sharp(bus)) usual.sharp_looks += looks;
     }
     usual.voltage_pu *= carried[frame_of_[bus]];

@@ -56,15 +56,17 @@ class RecentMoves {
   [[nodiscard]] bool is_sharp(BusIndex bus) const;
   [[nodiscard]] float move_of(BusIndex bus, const BusState& state, Phasor factor) const;
   [[nodiscard]] float gap_s_before(Instant time) const;
+  [[nodiscard]] float believed_share(float move_pu, float gap_s) const;
 
   const Layout& layout_;
   const ShownTies& ties_;
   bool widens_;
+  int crowd_;                 // So many accused stations show an attack.
   std::vector<Usual> usual_;  // By bus.
   Instant last_ = Instant::min();
 
   // Of the timestamp in hand.
-  int accused_ = 0;  // Stations, counted up to two.
+  int accused_ = 0;  // Stations, counted up to a crowd.
   Flags borne_out_;  // By bus.
   std::vector<Frame> frames_;
   std::vector<std::int32_t> frame_of_;  // By bus.
