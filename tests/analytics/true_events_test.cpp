@@ -62,6 +62,30 @@ bool is_true(const Event& event, const Truth& truth) {
          !(std::abs(event.mw - truth.mw) > event.addenda.mw_error);
 }
 
+// True if the change got its own name.
+bool expect_only_true_events(int seed, Change change, bool is_busy) {
+  DrawnGrid grid(seed, change >= Change::idle_spur);
+  const Truth truth = draw_change(grid, change);
+  const double step_mw = grid.largest_step_mw(truth.service);
+  std::vector<Event> events = grid.play(truth.service, change == Change::reclosing, is_busy);
+  const bool has_died = change == Change::tripped_spur &&
+                        std::ranges::any_of(events, [](const Event& one) { return one.value < 0.1; });
+  // A change can really pass a limit.
+  if (change != Change::none) std::erase_if(events, [](const Event& one) { return one.kind == Kind::limit; });
+  const std::string scene =
+      fmt::format("seed {}, at {} a second, {} plants: {:.0f} MW at {}", seed, grid.rate,
+                  std::isfinite(grid.plants[0].inertia_s) ? "swinging" : "stiff", truth.mw,
+                  fmt::join(truth.buses, " and "));
+  for (const Event& event : events) {
+    EXPECT_TRUE(change != Change::none && is_true(event, truth))
+        << "False: " << scene << ": " << event.text << " It began at " << format_time(event.began);
+  }
+  EXPECT_TRUE(step_mw < 30 || has_died || !events.empty())
+      << "Untold: " << scene << ", with a step of " << step_mw;
+  return std::ranges::any_of(events,
+                             [&](const Event& one) { return one.kind == truth.kind && is_true(one, truth); });
+}
+
 class DrawnChanges : public ::testing::TestWithParam<std::tuple<std::pair<Change, double>, bool>> {};
 
 TEST_P(DrawnChanges, AreToldAndNeverMisnamed) {
@@ -72,31 +96,8 @@ TEST_P(DrawnChanges, AreToldAndNeverMisnamed) {
   const char* wanted = std::getenv("MERIDIAN_SEEDS");
   const int seeds = wanted != nullptr ? std::stoi(wanted) : 100;
   int named = 0;
-  for (int seed = first_seed; seed < first_seed + seeds; ++seed) {
-    DrawnGrid grid(seed, change >= Change::idle_spur);
-    const Truth truth = draw_change(grid, change);
-    const double step_mw = grid.largest_step_mw(truth.service);
-    std::vector<Event> events = grid.play(truth.service, change == Change::reclosing, is_busy);
-    const bool has_died = change == Change::tripped_spur &&
-                          std::ranges::any_of(events, [](const Event& one) { return one.value < 0.1; });
-    // A change can really pass a limit.
-    if (change != Change::none)
-      std::erase_if(events, [](const Event& one) { return one.kind == Kind::limit; });
-    const std::string scene =
-        fmt::format("seed {}, at {} a second, {} plants: {:.0f} MW at {}", seed, grid.rate,
-                    std::isfinite(grid.plants[0].inertia_s) ? "swinging" : "stiff", truth.mw,
-                    fmt::join(truth.buses, " and "));
-    for (const Event& event : events) {
-      EXPECT_TRUE(change != Change::none && is_true(event, truth))
-          << "False: " << scene << ": " << event.text << " It began at " << format_time(event.began);
-    }
-    EXPECT_TRUE(step_mw < 30 || has_died || !events.empty())
-        << "Untold: " << scene << ", with a step of " << step_mw;
-    named += std::ranges::count_if(
-                 events, [&](const Event& one) { return one.kind == truth.kind && is_true(one, truth); }) > 0
-                 ? 1
-                 : 0;
-  }
+  for (int seed = first_seed; seed < first_seed + seeds; ++seed)
+    named += expect_only_true_events(seed, change, is_busy) ? 1 : 0;
   fmt::print("{} of {} have their name.\n", named, seeds);
   EXPECT_GE(named, (named_share_least - (is_busy ? 0.05 : 0)) * seeds);
 }
@@ -109,6 +110,27 @@ INSTANTIATE_TEST_SUITE_P(
                                          std::pair(Change::idle_spur, 0.7),
                                          std::pair(Change::tripped_spur, 0.7)),
                        ::testing::Bool()));
+
+// Each is too rare for a short sweep to meet.
+TEST(DrawnLookalikes, AreNotNamedForWhatTheyResemble) {
+  using enum Change;
+  const std::vector<std::tuple<int, Change, std::string_view>> scenes{
+      {9160, trip, "a doubted line's flow goes round by an unmetered one"},
+      {10198, lost_plant, "a stiff plant makes up for it over an unmetered line"},
+      {9035, lost_plant, "it parts the ends of an unmetered line"},
+      {10631, lost_plant, "the same, with far more flow going round than that line had"},
+      {10344, trip, "the plant at its end gives way, and noise turns that bus"},
+      {11479, trip, "the same, by over half of the plant's output"},
+      {10889, trip, "the loads among dark buses sag"},
+      {10889, lost_load, "the other loads among dark buses rise"},
+      {10917, trip, "it brings another line's flow to nothing"},
+      {10760, tripped_spur, "a swing then takes another line's flow through nothing"},
+      {10357, tripped_spur, "the dead bus is missing from a thin estimate"}};
+  for (const auto& [seed, change, what] : scenes) {
+    SCOPED_TRACE(what);
+    for (const bool is_busy : {false, true}) expect_only_true_events(seed, change, is_busy);
+  }
+}
 
 }  // namespace
 }  // namespace meridian::analytics

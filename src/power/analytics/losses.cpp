@@ -24,13 +24,15 @@ bool has_a_machine(const Equipment& equipment, std::span<const BusIndex> place) 
   return std::ranges::any_of(place, [&](BusIndex bus) -> bool { return equipment.has_generator[bus]; });
 }
 
-// The branches that have closed, or have opened elsewhere. Machines must make up for their flows.
+// The branches that have closed, or have opened elsewhere or in a mesh. Machines must make up for their
+// flows.
 FlowChanges::Flows interrupted(const FlowChanges& changes, BusIndex place) {
   FlowChanges::Flows flows;
   for (BranchIndex index = 0; index < changes.equipment().branch_count(); ++index) {
     const grid::Branch& branch = changes.equipment().network.branches[index];
-    if (changes.has_opened(index) && changes.places().of(branch.from) != place &&
-        changes.places().of(branch.to) != place)
+    if (changes.has_opened(index) &&
+        ((changes.places().of(branch.from) != place && changes.places().of(branch.to) != place) ||
+         changes.is_in_a_mesh(index)))
       flows.emplace_back(std::fmax(std::abs(changes.at({index})), 0.0F), index);
   }
   for (const auto& [carried, index] : changes.upset()) {
@@ -61,8 +63,7 @@ std::optional<Step> find_leap(const FlowChanges& changes, const std::vector<BusI
   const bool is_leap =
       share_of(values[at]) > 0.1F && more_turn_at(at) > leap_turn_rad &&
       more_turn_at(at + 2) < 0.7F * more_turn_at(at) &&
-      std::ranges::none_of(
-          values.first(at), [&](float value) { return std::abs(share_of(value)) > 0.1F; }) &&
+      std::ranges::none_of(values.first(at), [&](float value) { return std::abs(share_of(value)) > 0.1F; }) &&
       std::ranges::none_of(values.subspan(at + 1), [&](float value) { return share_of(value) < 0.5F; });
   if (!is_leap || changes.could_make_up_for(interrupted(changes, -1), place, std::abs(leap) / 10))
     return std::nullopt;
@@ -91,22 +92,34 @@ std::vector<InjectionStep> injection_steps(const FlowChanges& changes, double le
   return steps;
 }
 
+float vm_of(BusIndex bus, Ticks ticks) {
+  return median(series_of(ticks, [&](const Tick& tick) { return tick.vm_pu[bus]; }));
+}
+
 // How much less the place's own loads draw. For the first second they are taken to follow the square of the
 // voltage. One with no value is taken to sag as the bus that sags most.
 double load_relief_pu(const FlowChanges& changes, const std::vector<BusIndex>& place) {
   double relief_pu = 0, dark_pu = 0, sag_most = 0;
   for (const BusIndex bus : place) {
-    const auto vm_in = [&](Ticks ticks) {
-      return median(series_of(ticks, [&](const Tick& tick) { return tick.vm_pu[bus]; }));
-    };
-    const double before_pu = vm_in(changes.window().before),
-                 sag = 1 - std::pow(vm_in(changes.window().after) / before_pu, 2);
+    const double before_pu = vm_of(bus, changes.window().before),
+                 sag = 1 - std::pow(vm_of(bus, changes.window().after) / before_pu, 2);
     const double load_pu =
         std::isnan(before_pu) ? 0 : std::max(changes.equipment().network.buses[bus].load_pu.real(), 0.0);
     std::isnan(sag) ? dark_pu += load_pu : relief_pu += load_pu * sag;
     sag_most = std::fmax(sag_most, sag);
   }
   return relief_pu + dark_pu * sag_most;
+}
+
+// The most that the loads at the place's other buses can have changed by, as they follow the voltage.
+double followers_pu(const FlowChanges& changes, const std::vector<BusIndex>& place, BusIndex except) {
+  double loads_pu = 0, share = 0;
+  for (const BusIndex bus : place) {
+    const double ratio = vm_of(bus, changes.window().after) / vm_of(bus, changes.window().before);
+    if (ratio > 0.5) share = std::max(share, std::abs(ratio * ratio - 1));
+    if (bus != except) loads_pu += std::abs(changes.equipment().network.buses[bus].load_pu.real());
+  }
+  return loads_pu * share;
 }
 
 struct Loss {
@@ -163,7 +176,7 @@ bool may_be_unmetered_switching(const FlowChanges& changes, const InjectionStep&
   constexpr float fits_within = 0.1F, flowing_share = 0.1F, dead_pu = 0.1F;
   return std::ranges::any_of(changes.places().ends_leaving(found.place), [&](const grid::BranchEnd& end) {
     if (changes.is_read(end.branch) || changes.has_opened(end.branch)) return false;
-    const bool feeds_a_dead_bus = changes.window().after.back().vm_pu[end.far_bus] < dead_pu;
+    const bool feeds_a_dead_bus = vm_of(end.far_bus, changes.window().after) < dead_pu;
     const float mirrored = -changes.of_place(end.far_bus) / found.step.size;
     if (feeds_a_dead_bus || mirrored > 0.8F) return true;
     // It would be a rare chance if that left the place with just nothing.
@@ -214,7 +227,14 @@ bool shows_a_loss(const FlowChanges& changes, const InjectionStep& found, BusInd
              changes.is_in_a_mesh(one.second);
     });
   };
-  if (found.place.size() > 1 && has_in_it(branch_flag::closed)) return false;  // It turns its ends too.
+  // No flow changes by more than the loss that moves it. More means that something was switched, and the
+  // loads and losses among unseen buses answer to that.
+  const auto outruns_it = [&](const grid::BranchEnd& end) {
+    return std::abs(changes.at(end)) > 3 * std::abs(found.step.size);
+  };
+  if (found.place.size() > 1 && (has_in_it(branch_flag::closed) ||  // It turns its ends too.
+                                 std::ranges::any_of(changes.places().ends_leaving(found.place), outruns_it)))
+    return false;
   // A machine there can answer a switching with just what a load drew.
   if (found.step.size > 0 && has_a_machine(changes.equipment(), found.place) &&
       has_in_it(branch_flag::doubted))
@@ -266,7 +286,8 @@ double error_of(const FlowChanges& changes, const InjectionStep& found, const Lo
     return equipment.has_generator[bus] && (bus != loss.bus || !has_stopped);
   });
   double error_pu = (has_machine ? machine_error_share : error_share) * loss.size_pu + stray_pu +
-                    std::abs(loss.size_pu - std::abs(found.step.size));
+                    std::max(std::abs(loss.size_pu - std::abs(found.step.size)),
+                             followers_pu(changes, found.place, loss.bus));
   // It can hide nearly all of a loss at another bus, which may then be the most that any of the buses has.
   if (!has_machine || std::ranges::all_of(found.place, [&](BusIndex bus) {
         return equipment.host_of(bus) == equipment.host_of(loss.bus);

@@ -30,7 +30,8 @@ bool can_trip(const Equipment& equipment, const SwitchingWord& word, BranchIndex
   return branch.in_service && !grid::is_feeder(branch) && !word.is_ordered_open(index);
 }
 
-// Its ends have leapt so far apart that, closed, it would carry more than the branches around it bring.
+// Its ends have leapt so far apart that, closed, it would carry more than the branches around it bring. Nor
+// do those bring more than it carried, as they would if a plant or load at one end had been lost.
 bool has_parted(const FlowChanges& changes, BranchIndex index, const Tick& onset) {
   const grid::Branch& branch = changes.equipment().network.branches[index];
   const float carried = median(flow_into(std::array{grid::BranchEnd{index}}, changes.window().before));
@@ -41,7 +42,23 @@ bool has_parted(const FlowChanges& changes, BranchIndex index, const Tick& onset
   float brought_pu = 0, taken_pu = 0;
   for (const grid::BranchEnd& end : places.ends_leaving(places.buses_of(places.of(branch.from))))
     (changes.at(end) < 0 ? brought_pu : taken_pu) += std::abs(changes.at(end));
-  return more_pu > 1.5 * std::max(brought_pu, taken_pu);
+  const float round_pu = std::max(brought_pu, taken_pu);
+  return more_pu > 1.5 * round_pu && round_pu < (1 + transfer_within) * std::abs(carried);
+}
+
+// An opening parts a branch's ends. If they have come together by just what its flow kept them apart, that
+// flow has ebbed for another cause, and the branch may well be closed.
+bool has_ebbed(const Equipment& equipment, BranchIndex index, Ticks before, Ticks after) {
+  constexpr double seen_rad = 0.002;
+  const grid::Branch& branch = equipment.network.branches[index];
+  const auto apart_in = [&](Ticks ticks) {
+    return median(series_of(ticks, [&](const Tick& tick) {
+      return wrapped(tick.live_angle_rad(branch.from) - tick.live_angle_rad(branch.to));
+    }));
+  };
+  const double drop_rad =
+      median(flow_into(std::array{grid::BranchEnd{index}}, before)) / -(1.0 / branch.impedance_pu).imag();
+  return std::abs(drop_rad) > seen_rad && std::abs((apart_in(before) - apart_in(after)) / drop_rad - 1) < 0.5;
 }
 
 // Its meter may read no flow: the estimates would call it open or closed if they could see both its ends. But
@@ -97,6 +114,34 @@ const Tick* onset_of_transfer(const FlowChanges& changes, const grid::Branch& br
     onset = step->onset;
   }
   return onset;
+}
+
+// Whether something else than the switching of this branch would give that transfer too: the opening of a
+// branch that has come into doubt at one of its ends, or the loss of a whole plant or load there, for which a
+// machine at the other end makes up.
+bool has_rival_cause(const FlowChanges& changes, const grid::Branch& branch, float sent_pu) {
+  constexpr double whole_within = 0.05;
+  const Equipment& equipment = changes.equipment();
+  const Places& places = changes.places();
+  const auto is_at_an_end = [&](BusIndex bus) {
+    return places.of(bus) == places.of(branch.from) || places.of(bus) == places.of(branch.to);
+  };
+  const auto may_have_opened = [&](const auto& upset) {
+    return upset.first > std::abs(sent_pu) / 2 &&
+           is_at_an_end(equipment.network.branches[upset.second].from) &&
+           is_always(changes.window().after, upset.second, branch_flag::doubted);
+  };
+  const auto may_have_lost_all = [&](BusIndex bus, BusIndex other) {
+    const double change_pu = changes.of_place(bus), load_pu = equipment.network.buses[bus].load_pu.real();
+    const double made_pu =
+        median(flow_into(equipment.topology.ends_at(bus), changes.window().before)) + load_pu;
+    const double lost_pu = change_pu < 0                  ? -made_pu
+                           : equipment.has_generator[bus] ? load_pu
+                                                          : load_pu - made_pu;
+    return equipment.has_generator[other] && std::abs(change_pu / lost_pu - 1) < whole_within;
+  };
+  return std::ranges::any_of(changes.upset(), may_have_opened) || may_have_lost_all(branch.from, branch.to) ||
+         may_have_lost_all(branch.to, branch.from);
 }
 
 }  // namespace
@@ -160,7 +205,9 @@ void TripDetector::on_tick(const History& history, const SwitchingWord& word, Bu
     // Where the readings can't tell, the estimate takes SCADA's word.
     const bool is_shown = carried > carrying_pu && (!last_closed->has(index, branch_flag::unread) ||
                                                     last_closed.base()->has(index, branch_flag::doubted));
-    if (!is_shown && word.is_reported_open(index)) continue;
+    if ((!is_shown && word.is_reported_open(index)) ||
+        has_ebbed(equipment, index, {earlier.begin(), last_closed.base()}, since))
+      continue;
     const bool is_confirmed = newest.has(index, branch_flag::signed_open) && carried > carrying_pu;
     open_[name] = trip_of(
         equipment, *last_closed, index,
@@ -289,7 +336,7 @@ void TripDetector::search_undoubted(const FlowChanges& changes, const SwitchingW
     const float carried = std::abs(opens ? before : after);
     if (!(before * after > 0) || (opens && carried <= loaded_pu)) continue;
     const Tick* onset = onset_of_transfer(changes, branch, opens ? after : -before);
-    if (onset == nullptr) continue;
+    if (onset == nullptr || (opens && has_rival_cause(changes, branch, after))) continue;
     const std::vector<BusIndex> ends{branch.from, branch.to};
     const FlowChanges::Witnesses witnesses = changes.witnesses(ends, *onset, carried / 4);
     if (!witnesses.any || losses.has_found(onset->first, equipment.numbers_of(ends))) continue;
