@@ -148,6 +148,42 @@ TEST(Oscillations, NeitherOfTwoThatAreCloseGetsTheOthersSource) {
   EXPECT_GE(sourced, 50);
 }
 
+TEST(Oscillations, TwoThatBeatAreBothToldAndEachKeepsItsOwnSource) {
+  const char* wanted = std::getenv("MERIDIAN_SEEDS");
+  for (int seed = 0; seed < (wanted != nullptr ? std::stoi(wanted) : 6); ++seed) {
+    std::mt19937_64 random(seed);
+    const auto draw = [&](double least, double most) {
+      return std::uniform_real_distribution(least, most)(random);
+    };
+    const double hz = draw(0.3, 1.5), other_hz = hz + draw(0.012, 0.04), other_pu = draw(0.5, 1),
+                 lead_rad = draw(0, turn_rad);
+    SCOPED_TRACE(fmt::format("seed {}: {:.3f} Hz, and {:.2f} pu at {:.3f}", seed, hz, other_pu, other_hz));
+    const auto script = [&](Moment& moment) {
+      oscillate(moment, hz, 0);
+      if (moment.time_s < 3) return;
+      const double phase = turn_rad * other_hz * (moment.time_s - 3) + lead_rad;
+      for (const int place : {0, 2, 4})
+        moment.injections_pu.at(place) += (place == 4 ? 1 : -0.5) * other_pu * std::sin(phase);
+      for (double& turn : moment.turns_rad) turn += 0.01 * other_pu * (std::cos(lead_rad) - std::cos(phase));
+    };
+    Ring ring;
+    Detectors detectors({"kind,high\nloss,1000\n", "alarms.csv", &ring.model->network});
+    ring.play(detectors, 0, 30, script, 15);
+    std::string texts;
+    for (int second = 30; second < 60; ++second) {
+      ring.play(detectors, second, second + 1, script, 15);
+      for (const auto& [id, event] : ring.told) {
+        if (event.kind != Kind::oscillation) continue;
+        const BusNumber own = std::abs(event.hz - hz) < std::abs(event.hz - other_hz) ? 30 : 50;
+        EXPECT_EQ(event.bus.value_or(own), own) << second << " s: " << event.text;
+        texts += event.text;
+      }
+    }
+    EXPECT_TRUE(texts.find("at bus 30") != std::string::npos && texts.find("at bus 50") != std::string::npos)
+        << texts.substr(0, 400);
+  }
+}
+
 TEST(Oscillations, NoGapOrDarkBusEndsOne) {
   for (const double gap_s : {2.9, 9.0, 40.0}) {
     for (const unsigned dark : {0U, 0b010101U, 0b101010U}) {

@@ -27,7 +27,7 @@ std::vector<Swing> shape_of(const Equipment& equipment, const std::vector<Tone>&
   return shape;
 }
 
-bool is_signed_swing(Ticks ticks, Column Tick::* column, BranchIndex branch, const Tone& tone) {
+bool is_signed_swing(Ticks ticks, Column Tick::*column, BranchIndex branch, const Tone& tone) {
   if (!(std::abs(tone.phasor) > ticks.back().forgeable_pu(branch))) return false;
   Series flows = series_of(ticks, [&](const Tick& tick) {
     return tick.has(branch, branch_flag::not_signed) ? NAN : (tick.*column)[branch];
@@ -222,8 +222,8 @@ void find_sources(const Equipment& equipment, const Tick& now, const GridTones& 
 
 }  // namespace
 
-Motion trace_motion(const Equipment& equipment, Ticks ticks, double hz, Drive drive) {
-  const GridTones tones(ticks, hz);
+Motion trace_motion(const Equipment& equipment, Ticks ticks, double hz, double beat_hz, Drive drive) {
+  const GridTones tones(ticks, hz, beat_hz);
   Motion motion{.shape = shape_of(equipment, tones.angles_rad)};
   for (BranchIndex branch = 0; branch < equipment.branch_count() && !motion.is_confirmed; ++branch) {
     motion.is_confirmed = ticks.back().state_of(branch) != branch_flag::open &&

@@ -14,7 +14,7 @@ struct Motion {
 // What the course of an oscillation shows of its cause.
 enum class Drive : std::uint8_t { none, unknown, steady };
 
-// `ticks` end with the newest.
-Motion trace_motion(const Equipment& equipment, Ticks ticks, double hz, Drive drive);
+// `ticks` end with the newest. `beat_hz` is that of another swing that must be kept out of it, or NaN.
+Motion trace_motion(const Equipment& equipment, Ticks ticks, double hz, double beat_hz, Drive drive);
 
 }  // namespace meridian::analytics

@@ -80,19 +80,21 @@ ModeFit fit_modes(const std::vector<Samples>& signals, double samples_per_second
       waves(at, 2 * mode + 1) = wave.imag();
     }
   }
-  const MatrixXd lead = view_of(signals.front()).cast<double>().matrix();
+  MatrixXd values(count, std::ssize(signals));
+  for (Index at = 0; at < values.cols(); ++at) values.col(at) = view_of(signals[at]).cast<double>();
   MatrixXd normal = waves.transpose() * waves;
   normal.diagonal().array() += 1e-7;  // A real pole has no second wave.
-  const MatrixXd weights = normal.ldlt().solve(MatrixXd(waves.transpose() * lead));
+  const MatrixXd weights = normal.ldlt().solve(MatrixXd(waves.transpose() * values));
   const double root_count = std::sqrt(static_cast<double>(count));
-  ModeFit fit{.residual_rms = (waves * weights - lead).norm() / root_count};
+  ModeFit fit{.residual_rms = (waves * weights.col(0) - values.col(0)).norm() / root_count};
   for (Index mode = 0; mode < std::ssize(rates); ++mode) {
     if (rates[mode].imag() == 0) continue;
-    const VectorXd envelope =
-        waves.middleCols(2 * mode, 2).rowwise().norm() * weights.middleRows(2 * mode, 2).norm();
+    const VectorXd envelope = waves.middleCols(2 * mode, 2).rowwise().norm();
+    const VectorXd sizes = weights.middleRows(2 * mode, 2).colwise().norm();
+    const double rms = envelope.norm() / root_count / std::numbers::sqrt2;
     fit.modes.push_back({rates[mode].imag() * samples_per_second / (2 * std::numbers::pi),
-                         -rates[mode].real() / std::abs(rates[mode]), envelope[0], envelope[count - 1],
-                         envelope.norm() / root_count / std::numbers::sqrt2});
+                         -rates[mode].real() / std::abs(rates[mode]), sizes[0] * envelope[0],
+                         sizes[0] * envelope[count - 1], sizes[0] * rms, sizes.maxCoeff() * rms});
   }
   return fit;
 }

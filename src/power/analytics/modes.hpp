@@ -22,6 +22,7 @@ struct Mode {
   double damping = 0;  // A ratio. It is negative while the oscillation grows.
   // In the first signal.
   double first_amplitude = 0, last_amplitude = 0, rms = 0;
+  double rms_most = 0;  // In any of them.
 };
 
 struct ModeFit {

@@ -20,7 +20,7 @@ constexpr std::size_t peaks_max = 4, signals_fitted = 5;
 // By row: how far its values lie from the straight line that fits them, as a root mean square. It reads each
 // tick in order, which is many times quicker than following every row through the ticks.
 // `centre` has a recent value for each row from `first_row` on.
-Column unrest_of(Ticks ticks, Column Tick::* column, std::size_t first_row, std::span<const float> centre) {
+Column unrest_of(Ticks ticks, Column Tick::*column, std::size_t first_row, std::span<const float> centre) {
   Column sums(centre.size()), slopes = sums, squares = sums;
   const auto count = static_cast<float>(ticks.size());
   for (std::size_t at = 0; at < ticks.size(); ++at) {
@@ -210,6 +210,24 @@ Oscillation as_oscillation(const History& history, const Flows& flows, std::size
           history.aged(sample_count - 1 - onset - tick_rate.per_second)};
 }
 
+// The largest other wave that a spectrum of this span would smear into the mode. Random pushes split a
+// natural swing into several modes too, but seldom into two that both keep their size.
+const Mode* find_beat(const ModeFit& fit, const Mode& mode, double span_s) {
+  constexpr double cycles_apart_least = 0.2, cycles_apart_most = 2, growth_max = 1.5, share_least = 0.1;
+  const auto is_steady = [](const Mode& one) {
+    const auto [least, most] = std::minmax(one.first_amplitude, one.last_amplitude);
+    return most < growth_max * least;
+  };
+  const Mode* beat = nullptr;
+  for (const Mode& other : fit.modes) {
+    const double cycles_apart = std::abs(other.hz - mode.hz) * span_s;
+    if (cycles_apart > cycles_apart_least && cycles_apart < cycles_apart_most && is_steady(other) &&
+        other.rms_most > std::max({share_least * mode.rms, 3 * fit.residual_rms, beat != nullptr ? beat->rms_most : 0}))
+      beat = &other;
+  }
+  return is_steady(mode) ? beat : nullptr;
+}
+
 std::optional<Oscillation> measure(const History& history, const Flows& flows,
                                    std::span<const std::size_t> rows, double rough_hz) {
   const std::ptrdiff_t onset = onset_in(flows.signals[rows.front()], flows.first, rough_hz);
@@ -220,19 +238,24 @@ std::optional<Oscillation> measure(const History& history, const Flows& flows,
   std::vector<Samples> signals;
   for (const std::size_t row : rows)
     signals.emplace_back(flows.signals[row].end() - length, flows.signals[row].end());
-  ModeFit fit = fit_modes(signals, samples_per_second);
-  std::erase_if(fit.modes, [&](const Mode& mode) {
-    return std::abs(mode.hz - rough_hz) > std::max(bin_hz, 0.7 / span_s);
-  });
-  if (fit.modes.empty()) return std::nullopt;
-  const Mode mode = std::ranges::max(fit.modes, {}, &Mode::rms);
+  const ModeFit fit = fit_modes(signals, samples_per_second);
+  std::vector<Mode> near = fit.modes;
+  std::erase_if(
+      near, [&](const Mode& mode) { return std::abs(mode.hz - rough_hz) > std::max(bin_hz, 0.7 / span_s); });
+  if (near.empty()) return std::nullopt;
+  const Mode mode = std::ranges::max(near, {}, &Mode::rms);
   // Two waves that nearly cancel can each be larger than the signal.
   const auto [least, most] = std::ranges::minmax(signals.front());
   const double amplitude = std::max(mode.first_amplitude, mode.last_amplitude);
   if (mode.hz < lowest_hz || mode.hz > traced_highest_hz || mode.rms < 1.5 * fit.residual_rms ||
       amplitude > most - least)
     return std::nullopt;
-  return as_oscillation(history, flows, rows.front(), mode, onset);
+  Oscillation found = as_oscillation(history, flows, rows.front(), mode, onset);
+  if (const Mode* beat = find_beat(fit, mode, span_s)) {
+    found.beat_hz = beat->hz;
+    found.beat_amplitude_pu = found.last_amplitude_pu * beat->rms_most / mode.rms;
+  }
+  return found;
 }
 
 // By bin: the rows that peak there.
@@ -380,6 +403,7 @@ void correct_if_fast(const History& history, Oscillation& one) {
                                     std::max(one.last_amplitude_pu, one.amplitude_pu / 4));
   if (!fast) return;
   one.hz = fast->hz;
+  one.beat_hz = no_value;
   // It decays as fast as it seemed to, in more cycles.
   one.damping *= one.seeming_hz / one.hz;
   one.damping_error *= one.seeming_hz / one.hz;
@@ -397,6 +421,7 @@ std::vector<Oscillation> find_oscillations(const History& history, double amplit
       return std::abs(one.hz - steady.hz) < one_oscillation_within_hz;
     });
     Oscillation& kept = same != found.end() ? *same : found.emplace_back(steady);
+    if (!std::isnan(kept.beat_hz)) continue;  // That fit has parted what this one takes for one tone.
     if (std::abs(kept.damping - steady.damping) > 0.01 && steady.amplitude_pu > kept.last_amplitude_pu / 2)
       kept = steady;
     kept.is_steady = std::abs(kept.damping - steady.damping) <= 0.01;

@@ -19,6 +19,8 @@ struct Oscillation {
   Ticks ticks;             // Over which it was measured.
   bool is_steady = false;  // It has kept its size and phase all that while.
   double seeming_hz = 0;   // In the ticks' means. It differs from `hz` if that is too fast for them.
+  // Of a second steady one that is too near to have a peak of its own, and its largest amplitude.
+  double beat_hz = no_value, beat_amplitude_pu = 0;
 
   // Natural swings that seemed undamped had errors from 0.005 up: journal/oscillation-evidence.md.
   [[nodiscard]] bool shows_damping() const { return damping_error < std::max(0.003, std::abs(damping) / 4); }

@@ -45,7 +45,7 @@ std::optional<Instant> calm_since(const History& history, const Event& event) {
   const Ticks ticks = history.aged(length);
   if (!end || event.hz > traced_highest_hz) return std::nullopt;
   const double rad = 2 * std::numbers::pi * event.hz / tick_rate.per_second;
-  for (Column Tick::* column : {&Tick::p_from_pu, &Tick::q_from_pu}) {
+  for (Column Tick::*column : {&Tick::p_from_pu, &Tick::q_from_pu}) {
     Complex sum;
     int count = 0;
     for (std::size_t at = 1; at < ticks.size(); ++at) {
@@ -72,6 +72,21 @@ bool is_overshadowed(const Oscillation& one, std::span<const Oscillation> all) {
   });
 }
 
+std::string name_of(const Source& source) {
+  return fmt::format("{} bus {}", source.has_rivals ? "at or near" : "at", source.bus);
+}
+
+constexpr std::string_view beat_lead = " It beats with another";
+
+std::string describe_beat(const Equipment& equipment, const Oscillation& found) {
+  const std::vector<Source> sources =
+      trace_motion(equipment, found.ticks, found.beat_hz, found.hz, Drive::steady).sources;
+  return fmt::format("{} of {:.3f} Hz and {:.0f} {}{}.", beat_lead, found.beat_hz,
+                     2 * found.beat_amplitude_pu * equipment.network.base_mva,
+                     found.is_reactive ? "Mvar" : "MW",
+                     sources.empty() ? "" : ", whose likeliest source is " + name_of(sources.front()));
+}
+
 void describe_oscillation(const History& history, const Oscillation& found, bool is_overshadowed,
                           Event& event) {
   const Equipment& equipment = history.equipment();
@@ -80,7 +95,8 @@ void describe_oscillation(const History& history, const Oscillation& found, bool
                       : is_measured                                                      ? Drive::none
                                                                                          : Drive::unknown;
   const bool is_traced = found.hz <= traced_highest_hz;
-  Motion motion = trace_motion(equipment, found.ticks, found.seeming_hz, is_traced ? drive : Drive::none);
+  Motion motion =
+      trace_motion(equipment, found.ticks, found.seeming_hz, found.beat_hz, is_traced ? drive : Drive::none);
   if (!is_traced) motion.shape.clear();
   if (is_overshadowed) motion.sources.clear();
   // A natural swing can be steady by chance, but then it has no source.
@@ -90,11 +106,11 @@ void describe_oscillation(const History& history, const Oscillation& found, bool
   const BusIndex seen_at = equipment.network.branches[found.branch].from;
   if (event.evidence != Evidence::confirmed)
     event.evidence = weigh_evidence(motion.is_confirmed, equipment, history.aged(15), {seen_at});
-  // A source that has shown stands until another does.
-  if (!motion.sources.empty()) {
+  // A source that has shown stands until another does, unless it may have been that of a second swing.
+  if (!motion.sources.empty() || !std::isnan(found.beat_hz)) {
     event.sources = std::move(motion.sources);
-    const Source& first = event.sources.front();
-    event.bus = first.has_rivals ? std::nullopt : std::optional(first.bus);
+    const bool is_placed = !event.sources.empty() && !event.sources.front().has_rivals;
+    event.bus = is_placed ? std::optional(event.sources.front().bus) : std::nullopt;
   }
   event.branch = equipment.name_of(found.branch);
   event.buses = {equipment.number_of(seen_at)};
@@ -111,14 +127,13 @@ void describe_oscillation(const History& history, const Oscillation& found, bool
     event.text += fmt::format(" The damping's standard error is {:.1f} points.",
                               std::ceil(1000 * found.damping_error) / 10);
   if (!event.sources.empty()) {
-    event.text +=
-        fmt::format(" Its likeliest source is {} bus {}.",
-                    event.sources.front().has_rivals ? "at or near" : "at", event.sources.front().bus);
+    event.text += fmt::format(" Its likeliest source is {}.", name_of(event.sources.front()));
   } else if (!has_damping) {
     event.text += " The readings show neither its damping nor a source, so it may be a natural swing.";
   } else if (drive == Drive::steady) {
     event.text += " The readings don't show its source.";
   }
+  if (!std::isnan(found.beat_hz)) event.text += describe_beat(equipment, found);
 }
 
 bool is_harmonic(double hz, double of_hz) {
@@ -216,8 +231,12 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Team&
     known->last_seen = known->upheld = now;
     // It is told as it was at its worst, so one that dies away keeps its size and its source.
     const bool is_no_smaller = 2 * found.last_amplitude_pu * equipment.network.base_mva > 0.8 * event.mw;
-    const bool is_news = is_new || (is_no_smaller && now - event.updated >= retold_every) ||
-                         (std::isnan(event.damping) && found.shows_damping());
+    // At some phases of a beat, the two can't be parted.
+    const bool beats = !std::isnan(found.beat_hz),
+               has_beaten = event.text.find(beat_lead) != std::string::npos;
+    const Duration pause = has_beaten && !beats ? history_span : retold_every;
+    const bool is_news = is_new || (is_no_smaller && now - event.updated >= pause) ||
+                         (std::isnan(event.damping) && found.shows_damping()) || (beats && !has_beaten);
     if (known->looks < looks_least || !is_news) continue;
     describe_oscillation(history, found, is_overshadowed(found, all), event);
     Watched* fundamental = is_new ? fundamental_of(found.hz) : nullptr;

@@ -17,7 +17,8 @@ struct Tone {
 };
 
 struct GridTones {
-  GridTones(Ticks ticks, double hz);
+  // A steady wave at `beat_hz` is kept out of them, if that isn't NaN.
+  GridTones(Ticks ticks, double hz, double beat_hz);
 
   std::vector<Tone> angles_rad, log_magnitudes;  // By bus. Near 1 pu, a magnitude swings as its logarithm.
   std::vector<Tone> active_pu, reactive_pu;      // By branch, at its from end.
