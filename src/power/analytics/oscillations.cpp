@@ -72,8 +72,8 @@ bool is_overshadowed(const Oscillation& one, std::span<const Oscillation> all) {
   });
 }
 
-std::string name_of(const Source& source) {
-  return fmt::format("{} bus {}", source.has_rivals ? "at or near" : "at", source.bus);
+std::string place_of(const Equipment& equipment, const Source& source) {
+  return fmt::format("{} bus {}", source.has_rivals ? "at or near" : "at", equipment.captions.bus(source.bus));
 }
 
 constexpr std::string_view beat_lead = " It beats with another";
@@ -84,7 +84,7 @@ std::string describe_beat(const Equipment& equipment, const Oscillation& found) 
   return fmt::format("{} of {:.3f} Hz and {:.0f} {}{}.", beat_lead, found.beat_hz,
                      2 * found.beat_amplitude_pu * equipment.network.base_mva,
                      found.is_reactive ? "Mvar" : "MW",
-                     sources.empty() ? "" : ", whose likeliest source is " + name_of(sources.front()));
+                     sources.empty() ? "" : ", whose likeliest source is " + place_of(equipment, sources.front()));
 }
 
 void describe_oscillation(const History& history, const Oscillation& found, bool is_overshadowed,
@@ -122,12 +122,12 @@ void describe_oscillation(const History& history, const Oscillation& found, bool
   event.text = fmt::format(
       "An oscillation of {:.2f} Hz{} swings branch {} by {:.0f} {} peak to peak.", event.hz,
       has_damping ? fmt::format(" with {:.1f}% damping", std::round(1000 * event.damping) / 10 + 0.0) : "",
-      event.branch, event.mw, found.is_reactive ? "Mvar" : "MW");
+      equipment.captions.branch(found.branch), event.mw, found.is_reactive ? "Mvar" : "MW");
   if (is_measured)
     event.text += fmt::format(" The damping's standard error is {:.1f} points.",
                               std::ceil(1000 * found.damping_error) / 10);
   if (!event.sources.empty()) {
-    event.text += fmt::format(" Its likeliest source is {}.", name_of(event.sources.front()));
+    event.text += fmt::format(" Its likeliest source is {}.", place_of(equipment, event.sources.front()));
   } else if (!has_damping) {
     event.text += " The readings show neither its damping nor a source, so it may be a natural swing.";
   } else if (drive == Drive::steady) {

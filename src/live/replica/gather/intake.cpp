@@ -5,6 +5,7 @@
 
 #include "base/precedence.hpp"
 #include "base/time_limits.hpp"
+#include "base/trace.hpp"
 #include "frames/predecessor.hpp"
 
 namespace meridian::estimator {
@@ -200,6 +201,11 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
   late_proofs_.dispatch(true);
   if (is_plausible(batch.complete_through))
     feed.lag = std::max<Duration>(member_.now() - latest_close(batch.complete_through + 1), 0us);
+  if (trace::is_on()) {
+    for (auto open = slots_.upper_bound(std::max(feed.told_complete(), last_late));
+         open != slots_.end() && open->first <= batch.complete_through; ++open)
+      trace::mark(trace::Step::batch, open->first, via);
+  }
   return feed.on_batch(batch, steady) || can_solve_ahead;
 }
 
@@ -378,6 +384,11 @@ bool Intake::is_past_resending(Slot slot) const {
 bool Intake::is_held_up_by_us(Slot slot, const OpenSlot& open) const {
   const int unfinished = feeds_.count_unfinished(slot);
   if (unfinished == 0) return false;
+  // Their batches may have come in time, and be waiting behind those that we have just read.
+  if (member_.now() - std::min(feeds_.unread_for(), catching_up_max) < latest_close(slot)) {
+    member_.wake_by(std::max(member_.now(), latest_close(slot)));
+    return true;
+  }
   const bool is_behind = member_.peers().most_are_strained() || feeds_.lag() > catching_up_max;
   const Duration until = is_behind ? *open.overtime_ends : open.caught_up_at;
   if (member_.watch().steady() >= until)
@@ -427,9 +438,13 @@ void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
     return member_.watch().wake_at(*open.overtime_ends);
   }
   if (!open.frames_in_at && (is_held_up_by_us(slot, open) || awaits_genuine_frames(slot, open))) return;
-  if (!open.frames_in_at) open.frames_in_at = now;
+  if (!open.frames_in_at) {
+    open.frames_in_at = now;
+    trace::mark(trace::Step::frames_in, slot, feeds_.count_unfinished(slot));
+  }
   if (checking) return;
   open.closed_at = now;
+  trace::mark(trace::Step::closed, slot, open.readings->stations_absent());
   last_signed_absent_ = open.readings->signed_absent();
   if (steady < *open.overtime_ends) feeds_.note_whole_slot();
   feeds_.explain_absences(*open.readings);
