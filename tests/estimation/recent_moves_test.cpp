@@ -31,20 +31,20 @@ class RecentMove : public ::testing::Test {
     return bus;
   }
 
-  void add_liars_far_away() {
-  constexpr grid::BusIndex far_bus = 7;
-  sketch_ = testing::Sketch(std::vector<Complex>(far_bus + 1, 1));
-  for (grid::BusIndex bus = 0; bus <= far_bus; ++bus) {
-    if (bus > 0) sketch_.line(bus == 2 ? 0 : bus - 1, bus);
-    sketch_.station(bus == 1 ? grid::Signing::none : grid::Signing::ed25519);
-    sketch_.voltage(bus);
-  }
-  while (liars_.size() < 10) {
-    sketch_.station();
-    liars_.push_back(static_cast<grid::ChannelIndex>(sketch_.draft.channels.size()));
-    sketch_.voltage(far_bus);
-  }
-  model_ = testing::without_limits(sketch_.draft);
+  void add_liars_far_away(std::size_t count) {
+    constexpr grid::BusIndex far_bus = 7;
+    sketch_ = testing::Sketch(std::vector<Complex>(far_bus + 1, 1));
+    for (grid::BusIndex bus = 0; bus <= far_bus; ++bus) {
+      if (bus > 0) sketch_.line(bus == 2 ? 0 : bus - 1, bus);
+      sketch_.station(bus == 1 ? grid::Signing::none : grid::Signing::ed25519);
+      sketch_.voltage(bus);
+    }
+    while (liars_.size() < count) {
+      sketch_.station();
+      liars_.push_back(static_cast<grid::ChannelIndex>(sketch_.draft.channels.size()));
+      sketch_.voltage(far_bus);
+    }
+    model_ = testing::without_limits(sketch_.draft);
   }
 
   testing::Sketch sketch_{{1, std::polar(1.0, -0.004)}};
@@ -73,26 +73,26 @@ TEST_F(RecentMove, IsCoveredForTenMinutesWhateverItsSize) {
 }
 
 TEST_F(RecentMove, IsNotBelievedWhileManyStationsAreAccused) {
-  add_liars_far_away();
+  add_liars_far_away(10);
   StateEstimator estimator(model_, testing::steady);
   watch(estimator, 5, 0);
-  EXPECT_NEAR(watch(estimator, 3600, 0.1).sigma_pu, 0.05, 0.002);
+  EXPECT_NEAR(watch(estimator, 3600, 0.2).sigma_pu, 0.1, 0.002);
   EXPECT_LT(watch(estimator, 60, 0).sigma_pu, 0.003);
 }
 
 // A false station that is mostly excluded slips through just when a swing takes its lie back.
 TEST_F(RecentMove, KeepsItsPeakWhileTheBusHasNoValue) {
-  add_liars_far_away();
+  add_liars_far_away(1);
   StateEstimator estimator(model_, testing::steady);
   watch(estimator, 5, 0);
-  watch(estimator, 2, 0.05);
+  watch(estimator, 120, 0.05);
   for (int second = 0; second < 30; ++second) {
     Readings readings = sketch_.read(*model_, time_ += 1s);
     readings.stations[1] = {};
     estimator.estimate(readings);
   }
   sketch_.voltages_pu[1] *= std::polar(1.0, -0.05);
-  EXPECT_GT(6 * watch(estimator, 1, 0.05).sigma_pu, 0.05);
+  EXPECT_GT(6 * watch(estimator, 2, 0.05).sigma_pu, 0.05);
 }
 
 TEST_F(RecentMove, IsNoneIfTheValueOnlyDrifts) {

@@ -222,7 +222,8 @@ const Mode* find_beat(const ModeFit& fit, const Mode& mode, double span_s) {
   for (const Mode& other : fit.modes) {
     const double cycles_apart = std::abs(other.hz - mode.hz) * span_s;
     if (cycles_apart > cycles_apart_least && cycles_apart < cycles_apart_most && is_steady(other) &&
-        other.rms_most > std::max({share_least * mode.rms, 3 * fit.residual_rms, beat != nullptr ? beat->rms_most : 0}))
+        other.rms_most >
+            std::max({share_least * mode.rms, 3 * fit.residual_rms, beat != nullptr ? beat->rms_most : 0}))
       beat = &other;
   }
   return is_steady(mode) ? beat : nullptr;

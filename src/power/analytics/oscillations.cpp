@@ -73,7 +73,8 @@ bool is_overshadowed(const Oscillation& one, std::span<const Oscillation> all) {
 }
 
 std::string place_of(const Equipment& equipment, const Source& source) {
-  return fmt::format("{} bus {}", source.has_rivals ? "at or near" : "at", equipment.captions.bus(source.bus));
+  return fmt::format("{} bus {}", source.has_rivals ? "at or near" : "at",
+                     equipment.captions.bus(source.bus));
 }
 
 constexpr std::string_view beat_lead = " It beats with another";
@@ -81,10 +82,10 @@ constexpr std::string_view beat_lead = " It beats with another";
 std::string describe_beat(const Equipment& equipment, const Oscillation& found) {
   const std::vector<Source> sources =
       trace_motion(equipment, found.ticks, found.beat_hz, found.hz, Drive::steady).sources;
-  return fmt::format("{} of {:.3f} Hz and {:.0f} {}{}.", beat_lead, found.beat_hz,
-                     2 * found.beat_amplitude_pu * equipment.network.base_mva,
-                     found.is_reactive ? "Mvar" : "MW",
-                     sources.empty() ? "" : ", whose likeliest source is " + place_of(equipment, sources.front()));
+  return fmt::format(
+      "{} of {:.3f} Hz and {:.0f} {}{}.", beat_lead, found.beat_hz,
+      2 * found.beat_amplitude_pu * equipment.network.base_mva, found.is_reactive ? "Mvar" : "MW",
+      sources.empty() ? "" : ", whose likeliest source is " + place_of(equipment, sources.front()));
 }
 
 void describe_oscillation(const History& history, const Oscillation& found, bool is_overshadowed,

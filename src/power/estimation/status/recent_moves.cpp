@@ -271,14 +271,13 @@ void RecentMoves::remember(Instant time, std::span<const BusState> buses) {
   }
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     Usual& usual = usual_[bus];
-    usual.peak_pu *= fading;
     if (has_live_value(buses[bus])) {
       const Phasor miss_pu =
           quotient_of(Phasor(buses[bus].voltage_pu), frames_[frame_of_[bus]].factor) - usual.voltage_pu;
       const float move_pu = length_of(miss_pu);
       const float share =
           usual.watched_s < settling_s ? gap_s / (usual.watched_s + gap_s) : believed_share(move_pu, gap_s);
-      if (usual.watched_s > 0) usual.peak_pu = std::max(usual.peak_pu, move_pu);
+      if (usual.watched_s > 0) usual.peak_pu = std::max(fading * usual.peak_pu, move_pu);
       usual.watched_s = std::min(usual.watched_s + gap_s, averaging_s);
       usual.voltage_pu += share * miss_pu;
       if (usual.sharp_looks < first_looks && is_sharp(bus)) usual.sharp_looks += looks;

@@ -64,7 +64,7 @@ class RecentMoves {
   const Layout& layout_;
   const ShownTies& ties_;
   bool widens_;
-  int crowd_;  // So many accused stations show an attack.
+  int crowd_;            // So many accused stations show an attack.
   Stream<Usual> usual_;  // By bus.
   Instant last_ = Instant::min();
 
