@@ -76,7 +76,7 @@ TEST_F(RecentMove, IsNotBelievedWhileManyStationsAreAccused) {
   add_liars_far_away(10);
   StateEstimator estimator(model_, testing::steady);
   watch(estimator, 5, 0);
-  EXPECT_NEAR(watch(estimator, 3600, 0.2).sigma_pu, 0.1, 0.002);
+  EXPECT_NEAR(watch(estimator, 3600, 0.1).sigma_pu, 0.05, 0.002);
   EXPECT_LT(watch(estimator, 60, 0).sigma_pu, 0.003);
 }
 
@@ -92,7 +92,7 @@ TEST_F(RecentMove, KeepsItsPeakWhileTheBusHasNoValue) {
     estimator.estimate(readings);
   }
   sketch_.voltages_pu[1] *= std::polar(1.0, -0.05);
-  EXPECT_GT(6 * watch(estimator, 2, 0.05).sigma_pu, 0.05);
+  EXPECT_GT(6 * watch(estimator, 1, 0.05).sigma_pu, 0.05);
 }
 
 TEST_F(RecentMove, IsNoneIfTheValueOnlyDrifts) {

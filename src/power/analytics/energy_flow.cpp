@@ -27,7 +27,7 @@ std::vector<Swing> shape_of(const Equipment& equipment, const std::vector<Tone>&
   return shape;
 }
 
-bool is_signed_swing(Ticks ticks, Column Tick::*column, BranchIndex branch, const Tone& tone) {
+bool is_signed_swing(Ticks ticks, Column Tick::* column, BranchIndex branch, const Tone& tone) {
   if (!(std::abs(tone.phasor) > ticks.back().forgeable_pu(branch))) return false;
   Series flows = series_of(ticks, [&](const Tick& tick) {
     return tick.has(branch, branch_flag::not_signed) ? NAN : (tick.*column)[branch];

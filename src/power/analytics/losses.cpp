@@ -63,7 +63,8 @@ std::optional<Step> find_leap(const FlowChanges& changes, const std::vector<BusI
   const bool is_leap =
       share_of(values[at]) > 0.1F && more_turn_at(at) > leap_turn_rad &&
       more_turn_at(at + 2) < 0.7F * more_turn_at(at) &&
-      std::ranges::none_of(values.first(at), [&](float value) { return std::abs(share_of(value)) > 0.1F; }) &&
+      std::ranges::none_of(
+          values.first(at), [&](float value) { return std::abs(share_of(value)) > 0.1F; }) &&
       std::ranges::none_of(values.subspan(at + 1), [&](float value) { return share_of(value) < 0.5F; });
   if (!is_leap || changes.could_make_up_for(interrupted(changes, -1), place, std::abs(leap) / 10))
     return std::nullopt;

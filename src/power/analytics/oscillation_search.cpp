@@ -20,7 +20,7 @@ constexpr std::size_t peaks_max = 4, signals_fitted = 5;
 // By row: how far its values lie from the straight line that fits them, as a root mean square. It reads each
 // tick in order, which is many times quicker than following every row through the ticks.
 // `centre` has a recent value for each row from `first_row` on.
-Column unrest_of(Ticks ticks, Column Tick::*column, std::size_t first_row, std::span<const float> centre) {
+Column unrest_of(Ticks ticks, Column Tick::* column, std::size_t first_row, std::span<const float> centre) {
   Column sums(centre.size()), slopes = sums, squares = sums;
   const auto count = static_cast<float>(ticks.size());
   for (std::size_t at = 0; at < ticks.size(); ++at) {

@@ -45,7 +45,7 @@ std::optional<Instant> calm_since(const History& history, const Event& event) {
   const Ticks ticks = history.aged(length);
   if (!end || event.hz > traced_highest_hz) return std::nullopt;
   const double rad = 2 * std::numbers::pi * event.hz / tick_rate.per_second;
-  for (Column Tick::*column : {&Tick::p_from_pu, &Tick::q_from_pu}) {
+  for (Column Tick::* column : {&Tick::p_from_pu, &Tick::q_from_pu}) {
     Complex sum;
     int count = 0;
     for (std::size_t at = 1; at < ticks.size(); ++at) {

@@ -54,7 +54,7 @@ class ToneFit {
         powers.cwiseProduct(whole_powers).cwiseSqrt().cwiseInverse() * std::sqrt(whole_powers[0] / powers[0]);
   }
 
-  [[nodiscard]] std::vector<Tone> of(Column Tick::*column) const {
+  [[nodiscard]] std::vector<Tone> of(Column Tick::* column) const {
     const std::size_t rows = (ticks_.front().*column).size();
     std::vector<Waves> sums(rows, Waves::Zero());
     std::vector<Normal> normals(rows, normal_);
