@@ -37,7 +37,7 @@ class RecentMoves {
   struct Usual {
     Phasor voltage_pu;
     float watched_s = 0;
-    float peak_pu = 0;             // Its largest move of the last seconds, fading.
+    float peak_pu = 0;             // Its largest move of the last seconds in which it had a value, fading.
     std::uint8_t sharp_looks = 0;  // Timestamps at which it had a narrow sigma, up to the first few.
   };
   // What a confirmed bus gives the buses that are seen from it.
@@ -59,15 +59,17 @@ class RecentMoves {
   [[nodiscard]] bool is_sharp(BusIndex bus) const;
   [[nodiscard]] float move_of(BusIndex bus, const BusState& state, Phasor factor) const;
   [[nodiscard]] float gap_s_before(Instant time) const;
+  [[nodiscard]] float believed_share(float move_pu, float gap_s) const;
 
   const Layout& layout_;
   const ShownTies& ties_;
   bool widens_;
+  int crowd_;            // So many accused stations show an attack.
   Stream<Usual> usual_;  // By bus.
   Instant last_ = Instant::min();
 
   // Of the timestamp in hand.
-  int accused_ = 0;  // Stations, counted up to two.
+  int accused_ = 0;  // Stations, counted up to a crowd.
   // By bus.
   Flags borne_out_;
   Flags speaks_against_;  // It is borne out, or an accused channel sees it.
