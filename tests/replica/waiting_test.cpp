@@ -80,6 +80,37 @@ TEST_F(Waiting, TwinsLeaveMostFramesUnread) {
   EXPECT_LT(per_timestamp("meridian_estimator_slots_read_total"), 1.25);
 }
 
+TEST_F(Waiting, ATwinThatIsSentMoreThanItKeepsReadsItAll) {
+  start({.solve_time = 14ms, .paths = 1});
+  const Slot slot = run_to_a_slot(-5ms);
+  const agreement::Seat proposer = agreement::seat_of(slot), twin = agreement::in_line(proposer, 1);
+  host(Role::estimator, proposer).freeze();
+  // The first batch is kept, and the second has more than a twin keeps.
+  int batches = 0;
+  const Bytes filler(frames::data_frame_bytes_max);
+  cluster_->world.tamper = [&](const SimulatedHost&, node::Peer to, Bytes& message) {
+    if (to != host(Role::estimator, twin).peer() || !wire::is_feed_batch(message)) return;
+    wire::FeedBatch batch = wire::read_feed_batch(message);
+    Bytes records;
+    for (Reader reader(batch.records); !reader.done();) {
+      if (const wire::FrameRecord record = wire::read_frame_record(reader); record.slot == slot)
+        wire::append(records, record);
+    }
+    if (records.empty() || ++batches != 2) return;
+    for (int count = 0; count < 4; ++count)
+      wire::append(records, {.station = 999, .slot = slot, .frame = filler});
+    batch.records = records;
+    message = encode(batch);
+  };
+  run_for(60ms);
+  cluster_->world.tamper = {};
+  run_for(500ms);
+  const auto& estimate = cluster_->audit.estimates.at({slot, 1});
+  EXPECT_GE(batches, 2);
+  EXPECT_EQ(estimate.estimator, fmt::format("estimator-{}", twin + 1));
+  EXPECT_TRUE(estimate.absent.empty());
+}
+
 TEST_F(Waiting, TwinsAreSentOneBatchForATimestamp) {
   start({.solve_time = 14ms, .stations = 48});
   for (int station = 0; station < 48; station += 4) host(Role::station, station).lag = 15ms;

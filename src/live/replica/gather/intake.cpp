@@ -198,14 +198,13 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
     (shed ? frames_shed_ : open ? frames_taken_ : frames_unwanted_) += count;
     if (shed) note_unheard(*open, via);
     if (!open || shed) continue;
-    if (!open->readings && open->unread_bytes + records.size() > unread_bytes_max(*open->model))
-      read(slot, *open);
     if (open->readings) {
       take_run(via, feed, *open);
       if (has_all_signed(*open)) hurry_proofs();
       can_solve_ahead |= !open->closed_at && (open->has_grace || attendance(*open) > open->solved_ahead);
     } else {
       open->keep_unread(via, records);
+      if (open->unread_bytes > unread_bytes_max(*open->model)) read(slot, *open);
     }
   }
   live_proofs_.dispatch(false);
