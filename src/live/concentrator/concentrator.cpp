@@ -308,6 +308,7 @@ class Concentrator final : public node::Node {
     if (doubted_clock_ && site_->history && !site_->history->changes.empty())
       earliest = std::min(current, site_->slot_at(site_->history->changes.back()->by.issued));
     const Slot first = earliest - rate().slots_in(PlainDevices::linger);
+    pacer_.set_site_stations(site_->models.largest().stations.size());
     roster_ = site_;
     // The models at hand were chosen by that clock too.
     if (site_->history && first < site_->models.front().from_slot) {

@@ -11,7 +11,7 @@ namespace {
 
 bool have_same_stations(const estimation::Readings& one, const estimation::Readings& other) {
   constexpr auto why_unusable = &estimation::StationReading::unusable;
-  return one.time == other.time &&
+  return one.time == other.time && one.rivals.size() == other.rivals.size() &&
          std::ranges::equal(one.stations, other.stations, {}, why_unusable, why_unusable);
 }
 

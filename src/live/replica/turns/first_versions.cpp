@@ -34,6 +34,10 @@ constexpr Duration eager_solve_max = 8ms;
 // moment for this long.
 constexpr Duration standing_in_rest = 2s;
 
+// The signed solve otherwise runs beside the full one. To begin it just before the close gains less than it
+// costs this thread, which still has the last batches to read.
+constexpr Duration signed_lead_least = 4ms;
+
 // A running mean that one stall can't throw far.
 void follow(Duration& typical, Duration sample) {
   typical += (std::clamp<Duration>(sample, 0us, 2 * typical + 10ms) - typical) / 4;
@@ -321,6 +325,7 @@ void FirstVersions::advance() {
   if (is_ours_to_propose(chosen->first) &&
       (is_safely_in_time || member_.line().awaited_ahead(chosen->first) == 0))
     member_.voter().take_over({chosen->first, 1});
+  last_had_rivals_ = chosen->second.readings->has_rivals();
   const auto input = chosen->second.begin_solve(1);
   lane_.solve({chosen->first, 1}, input);
   trace::mark(trace::Step::submitted, chosen->first, place(chosen->first));
@@ -334,9 +339,9 @@ void FirstVersions::solve_ahead(Slot slot, OpenSlot& open) {
   // A whole one that is of no use delays the solve, as when a concentrator forges copies and the last ones
   // change the values. The signed part goes on however slow the solves are, since without it they stay so.
   if (open.solved_ahead == Attendance::all && typical_solve_ <= timetable_step &&
-      !open.readings->has_rivals() && lane_.head_starts_pay()) {
+      !open.readings->has_rivals() && !last_had_rivals_ && lane_.head_starts_pay()) {
     lane_.solve_ahead(slot, open.readings->snapshot());
-  } else {
+  } else if (member_.now() + signed_lead_least < intake_.latest_close(slot)) {
     lane_.solve_signed_ahead(signed_worker_, slot, open.readings->snapshot());
   }
 }

@@ -84,7 +84,8 @@ class FirstVersions {
   Slot judged_through_ = 0;  // Whether each was missed.
   Duration solve_began_at_{};
   Duration typical_solve_{};
-  Duration rests_until_{};  // From standing in. Steady.
+  bool last_had_rivals_ = false;  // The slot last solved. The next one's may only have yet to come.
+  Duration rests_until_{};        // From standing in. Steady.
   std::array<Duration, wire::feed_turns> wanted_until_{};
 
   StageTime frames_time_;
