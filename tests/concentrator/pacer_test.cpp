@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <cmath>
 #include <random>
 
 namespace meridian::concentrator {
@@ -46,31 +45,6 @@ TEST(Pacer, LooksSeldomWhereLastFramesVaryAndCloselyOnceTheyAreSteady) {
   EXPECT_LT(steady.looks_a_slot, 7);
   EXPECT_GT(steady.lulls_a_slot, 1);
   EXPECT_LE(steady.worst_delay, 1500us);
-}
-
-// How long before a slot's last frame each of its earlier batches leaves, in whole milliseconds.
-std::vector<int> batch_leads_ms(std::size_t stations) {
-  constexpr SlotRate rate;
-  constexpr Duration last_frame = 19ms;
-  Pacer pacer(20ms);
-  pacer.set_site_stations(stations);
-  std::vector<int> leads_ms;
-  Instant now = rate.time_of(0);
-  for (Slot slot = 0; slot < 100; ++slot) {
-    const Instant time = rate.time_of(slot);
-    leads_ms.clear();
-    while ((now = pacer.next_look(now, time)) < time + last_frame) {
-      if (pacer.flush_at(now, time) != Flush::none)
-        leads_ms.push_back(static_cast<int>(std::lround(to_milliseconds(time + last_frame - now))));
-    }
-    pacer.note_completion(now - time);
-  }
-  return leads_ms;
-}
-
-TEST(Pacer, SendsTheBulkOnceAndOnALargeSiteInTwoParts) {
-  EXPECT_EQ(batch_leads_ms(300), (std::vector{6}));
-  EXPECT_EQ(batch_leads_ms(3200), (std::vector{10, 3}));
 }
 
 }  // namespace

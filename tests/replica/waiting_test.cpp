@@ -88,6 +88,63 @@ TEST_F(Waiting, ForTheCutoffMakesOnePromptCorrectionWhileCopiesDiffer) {
   }
 }
 
+// A thread that is busy until just after the latest close finds the last batches waiting, and reads one
+// first.
+TEST_F(Waiting, ForBatchesThatCameInTimeLosesNoFrameToABusyThread) {
+  start({.stations = 9});
+  SimulatedHost& last = host(Role::concentrator, 0);
+  last.lag = 2ms;
+  // Its stations have no other path.
+  const std::string& name = cluster_->site->find_node(last.self())->name;
+  const grid::Model& model = *cluster_->site->model_at(0);
+  cluster_->world.tamper = [&](const SimulatedHost& from, node::Peer, Bytes& message) {
+    if (&from == &last || !wire::is_feed_batch(message)) return;
+    wire::FeedBatch batch = wire::read_feed_batch(message);
+    Bytes records;
+    for (Reader reader(batch.records); !reader.done();) {
+      const wire::FrameRecord record = wire::read_frame_record(reader);
+      if (model.stations[model.find_station(record.station)].concentrators.front() != name)
+        wire::append(records, record);
+    }
+    batch.records = records;
+    message = encode(batch);
+  };
+  run_for(1s);
+  for (int round = 0; round < 10; ++round) {
+    const Slot slot = run_to_a_slot(0ms);
+    SimulatedHost& proposer = host(Role::estimator, agreement::seat_of(slot));
+    proposer.freeze();
+    run_for(cluster_->site->settings.wait + cluster_->site->settings.hop + 200us);
+    proposer.thaw();
+    run_for(100ms);
+    EXPECT_EQ(cluster_->audit.estimates.at({slot, 1}).absent, std::set<StationId>{}) << round;
+  }
+  cluster_->world.tamper = {};
+}
+
+TEST_F(Waiting, ForGenuineCopiesIsForAnyConcentratorButTheOneThatIsAtOddsWithAll) {
+  start({.stations = 12});
+  own(host(Role::concentrator, 0));
+  const auto forge = cluster_->world.tamper;
+  const auto age_if_unfinished = [&](const SimulatedHost& slow) {
+    run_for(2s);
+    const Slot slot = cluster_->present() + 10;
+    cluster_->world.tamper = [&](const SimulatedHost& from, node::Peer to, Bytes& message) {
+      forge(from, to, message);
+      if (&from != &slow || !wire::is_feed_batch(message) || cluster_->world.now() > time_of(slot) + 60ms)
+        return;
+      wire::FeedBatch batch = wire::read_feed_batch(message);
+      batch.complete_through = std::min(batch.complete_through, slot - 1);
+      message = encode(batch);
+    };
+    run_for(500ms);
+    cluster_->world.tamper = forge;
+    return cluster_->audit.estimates.at({slot, 1}).age;
+  };
+  EXPECT_LT(age_if_unfinished(host(Role::concentrator, 0)), 35ms);
+  EXPECT_GT(age_if_unfinished(host(Role::concentrator, 1)), 45ms);
+}
+
 TEST_F(Waiting, ForASignedFrameWhoseForgeryHasComeLetsTheTwinUseIt) {
   start();
   const Slot slot = run_to_a_slot(-5ms);

@@ -98,6 +98,10 @@ class Host {
   // a wake uses it up.
   virtual void wake_by(Instant time) = 0;
 
+  // How long a message that hasn't been handed over yet may have been waiting. Whoever gives up on one at
+  // some time must have read all that had come by then.
+  [[nodiscard]] virtual Duration unread_for() const { return {}; }
+
   // Time since some moment of this machine's past. It never steps, and runs on while the process is stopped
   // or the machine sleeps. Any thread may ask.
   [[nodiscard]] virtual Duration steady_time() const = 0;

@@ -94,6 +94,7 @@ class ProcessHost final : public Host {
   void disconnect(Peer peer) override { mesh_.disconnect(peer); }
   net::Loop* loop() override { return &loop_; }
   [[nodiscard]] Instant loop_time() const override { return mesh_.now(); }
+  [[nodiscard]] Duration unread_for() const override { return net::steady_clock() - loop_.read_through(); }
   Disk& disk() override { return *disk_; }
 
   // Unlike std::chrono::steady_clock, this counts the time that a machine spends suspended.

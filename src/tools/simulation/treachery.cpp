@@ -66,6 +66,7 @@ class TamperingHost final : public node::Host {
   void adopt_site(site::SitePtr site) override { real_.adopt_site(std::move(site)); }
   void wake_by(Instant time) override { real_.wake_by(time); }
   [[nodiscard]] Duration steady_time() const override { return real_.steady_time(); }
+  [[nodiscard]] Duration unread_for() const override { return real_.unread_for(); }
   net::Loop* loop() override { return real_.loop(); }
   [[nodiscard]] Instant loop_time() const override { return real_.loop_time(); }
   node::Worker& make_worker(const std::string& name, int threads, node::Priority priority) override {

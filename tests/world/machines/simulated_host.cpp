@@ -140,12 +140,19 @@ void SimulatedHost::charge(Duration Processor::Costs::* cost) {
 }
 
 void SimulatedHost::run_held_up() {
-  for (auto& action : std::exchange(held_up_, {})) post(std::move(action));
+  for (auto waiting = std::exchange(held_up_, {}); !waiting.empty();) {
+    auto action = std::move(waiting.front().second);
+    waiting.pop_front();
+    unread_since_ = waiting.empty() ? std::nullopt : std::optional(waiting.front().first);
+    post(std::move(action));
+  }
 }
+
+Duration SimulatedHost::unread_for() const { return unread_since_ ? world_.now() - *unread_since_ : 0us; }
 
 void SimulatedHost::post(std::function<void(Instant)> action) {
   if (is_held_up()) {
-    held_up_.push_back(std::move(action));
+    held_up_.emplace_back(world_.now(), std::move(action));
   } else if (running()) {
     action(now());
   }

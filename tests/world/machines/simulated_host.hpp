@@ -35,6 +35,7 @@ class SimulatedHost final : public node::Host {
   void adopt_site(site::SitePtr site) override;
   void wake_by(Instant time) override;
   [[nodiscard]] Duration steady_time() const override { return steady(); }
+  [[nodiscard]] Duration unread_for() const override;
   [[nodiscard]] Instant loop_time() const override { return now(); }
   node::Worker& make_worker(const std::string& name, int threads, node::Priority priority) override;
   SimulatedDisk& disk() override { return disk_; }
@@ -114,8 +115,9 @@ class SimulatedHost final : public node::Host {
   bool frozen_ = false;
   bool paying_ = false;
   Duration unpaid_{};
-  std::deque<std::function<void(Instant)>> held_up_;
-  std::optional<Instant> wake_at_;  // In true time.
+  std::deque<std::pair<Instant, std::function<void(Instant)>>> held_up_;  // With the true time of each.
+  std::optional<Instant> unread_since_;  // While those are run: the next one's time.
+  std::optional<Instant> wake_at_;       // In true time.
 };
 
 }  // namespace meridian::world

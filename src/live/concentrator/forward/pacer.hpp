@@ -14,14 +14,6 @@ class Pacer {
  public:
   explicit Pacer(Duration wait) : wait_(wait), usual_(wait) {}
 
-  // A replica takes milliseconds to read a large site's slot. It then gets the bulk in two parts, so that it
-  // has caught up when the last frames come, and they are few. See journal/where-the-time-goes.md.
-  void set_site_stations(std::size_t stations) {
-    constexpr std::size_t large_from = 1500;
-    bulk_lead_ = stations >= large_from ? 3ms : 6ms;
-    gap_ = stations >= large_from ? 7ms : gap_max;
-  }
-
   // A slot was seen to be complete this long after its time. About one in six is to need a further look.
   void note_completion(Duration offset) {
     constexpr Duration step = 40us;
@@ -38,17 +30,17 @@ class Pacer {
     has_missed_ = now >= usual;
     if (has_missed_)
       return std::min(now + std::clamp(now - usual, retry_least, retry_most), slot_time + wait_);
-    const Duration to_bulk = usual - bulk_lead_ - now - slack;
-    return to_bulk <= 0us ? usual : usual - bulk_lead_ - to_bulk / gap_ * gap_;
+    const Duration to_bulk = usual - bulk_lead - now - slack;
+    return to_bulk <= 0us ? usual : usual - bulk_lead - to_bulk / gap_max * gap_max;
   }
 
   // For a look that has not completed a slot.
   [[nodiscard]] Flush flush_at(Instant now, Instant slot_time) {
     const Duration left = slot_time + usual_ - now;
     // Looks for other reasons add no batches, and nor does lateness.
-    const Duration off_plan = (left - bulk_lead_ + late_look_max) % gap_ - late_look_max;
-    const bool is_due = left <= 0us || (left >= bulk_lead_ - late_look_max && off_plan <= slack);
-    if (!is_due || std::chrono::abs(now - flushed_at_) < bulk_lead_ + slack) return Flush::none;
+    const Duration off_plan = (left - bulk_lead + late_look_max) % gap_max - late_look_max;
+    const bool is_due = left <= 0us || (left >= bulk_lead - late_look_max && off_plan <= slack);
+    if (!is_due || std::chrono::abs(now - flushed_at_) < bulk_lead + slack) return Flush::none;
     flushed_at_ = now;
     return left <= 0us ? Flush::all : Flush::many;
   }
@@ -57,7 +49,7 @@ class Pacer {
   // unless that is nearly always.
   [[nodiscard]] bool is_lull(Instant now, Instant slot_time, bool completed) {
     const bool early = !completed && now < slot_time + usual_ - slack;
-    if (!early && std::chrono::abs(now - lull_at_) < lull_gap_max + (completed ? bulk_lead_ : 0us))
+    if (!early && std::chrono::abs(now - lull_at_) < lull_gap_max + (completed ? bulk_lead : 0us))
       return false;
     lull_at_ = now;
     return true;
@@ -66,6 +58,7 @@ class Pacer {
   static constexpr Duration gap_max = 11ms;  // With the lead, it covers a slot at 60 a second.
 
  private:
+  static constexpr Duration bulk_lead = 6ms;
   static constexpr Duration slack = 1500us;  // A look for another reason stands for one that is so near.
   static constexpr Duration late_look_max = 4ms;
   static constexpr Duration retry_least = 600us, retry_most = 3ms;
@@ -73,8 +66,6 @@ class Pacer {
 
   Duration wait_;
   Duration usual_;
-  Duration bulk_lead_ = 6ms,
-           gap_ = gap_max;   // Looks are this long before the usual time, and that far apart.
   bool has_missed_ = false;  // The open slot was incomplete at its usual time.
   int hits_in_a_row_ = 0;
   Instant flushed_at_, lull_at_;

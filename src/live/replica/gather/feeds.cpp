@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "agreement/timing.hpp"
-#include "node/unread.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -223,17 +222,17 @@ bool Feeds::have_finished(Slot slot) const {
       feeds_, [&](const auto& entry) { return entry.second.is_complete(slot) || is_silent(entry.second); });
 }
 
-int Feeds::count_unfinished(Slot slot) const {
-  return static_cast<int>(std::ranges::count_if(
-      feeds_, [&](const auto& entry) { return !entry.second.is_complete(slot) && is_live(entry.second); }));
+int Feeds::count_unfinished(Slot slot, NodeId except) const {
+  return static_cast<int>(std::ranges::count_if(feeds_, [&](const auto& entry) {
+    return entry.first != except && !entry.second.is_complete(slot) && is_live(entry.second);
+  }));
 }
 
-Duration Feeds::unread_for() const { return node::unread_for(host_); }
-
-bool Feeds::grant_grace(Slot slot) {
+bool Feeds::grant_grace(Slot slot, NodeId except) {
   bool granted = false;
   for (auto& [id, feed] : feeds_) {
-    if (feed.is_complete(slot) || !is_live(feed) || !feed.graces.has_some(watch_.steady(), graces_per_second))
+    if (id == except || feed.is_complete(slot) || !is_live(feed) ||
+        !feed.graces.has_some(watch_.steady(), graces_per_second))
       continue;
     feed.graces.spend(1);
     granted = true;

@@ -46,10 +46,10 @@ class Feeds {
   }
   // All but the silent ones.
   [[nodiscard]] bool have_finished(Slot slot) const;
-  [[nodiscard]] int count_unfinished(Slot slot) const;  // Of those that are heard.
-  [[nodiscard]] Duration unread_for() const;            // How long a batch may have been waiting to be read.
+  [[nodiscard]] int count_unfinished(Slot slot, NodeId except = 0) const;  // Of those that are heard.
+  [[nodiscard]] Duration unread_for() const { return host_.unread_for(); }
   // Whether one of those may be waited for a little longer. Each may only now and then.
-  bool grant_grace(Slot slot);
+  bool grant_grace(Slot slot, NodeId except);
   // How far most of those that are heard are behind. No minority can raise it.
   [[nodiscard]] Duration lag() const { return lag_; }
   // Whether enough is missing to spoil the estimate, of what concentrators that have yet to finish the slot

@@ -7,6 +7,7 @@
 #include "base/time_limits.hpp"
 #include "base/trace.hpp"
 #include "frames/predecessor.hpp"
+#include "replica/gather/odd_path.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -403,9 +404,10 @@ bool Intake::awaits_genuine_frames(Slot slot, OpenSlot& open) {
   const SlotReadings& readings = *open.readings;
   const Duration until = std::min(open.caught_up_at + grace, *open.overtime_ends);
   if (member_.watch().steady() >= until) return false;
-  if (!open.has_grace) open.has_grace = readings.has_rivals() && feeds_.grant_grace(slot);
+  const NodeId liar = odd_path(readings.so_far());  // Its copies aren't worth a wait.
+  if (!open.has_grace) open.has_grace = readings.has_rivals() && feeds_.grant_grace(slot, liar);
   const bool lacks_signed = readings.stations_refused() > 0 && readings.signed_absent() > last_signed_absent_;
-  if (!lacks_signed && !(*open.has_grace && feeds_.count_unfinished(slot) > 0)) return false;
+  if (!lacks_signed && !(*open.has_grace && feeds_.count_unfinished(slot, liar) > 0)) return false;
   member_.watch().wake_at(until);
   return true;
 }
