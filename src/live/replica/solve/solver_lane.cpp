@@ -195,11 +195,12 @@ void SolverLane::start_ahead(node::Worker& worker, const switching::Setting& set
 void SolverLane::solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& input) {
   if (ahead_ || !is_ready_for(*input->setting)) return;
   ahead_input_ = input;
+  ahead_remembered_ = recall_for(*input);
   change_over_to(input->setting->key());
   stop_ahead_ = {};
   start_ahead(
       worker_, *input->setting, ahead_,
-      [this, slot, input, remembered = recall_for(*input), stop = stop_ahead_.get_token()](Engine& engine) {
+      [this, slot, input, remembered = ahead_remembered_, stop = stop_ahead_.get_token()](Engine& engine) {
         trace::mark(trace::Step::ahead_began, slot);
         engine.catch_up(setup_.steps, input->readings.time);
         const estimation::StatePtr state = engine.estimator.solve_ahead(input->readings, &remembered, stop);
@@ -225,7 +226,9 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
   stop_solve_ = {};
   const auto guess = std::exchange(ahead_input_, nullptr);
   using enum HeadStartRecord::Outcome;
-  const bool stands = guess && have_same_stations(guess->readings, input->readings);
+  estimation::Remembered recalled = recall_for(*input);
+  const bool stands = guess && have_same_stations(guess->readings, input->readings) &&
+                      recalled.solves_like(ahead_remembered_);
   const bool hinders = guess && !stands && ahead_;
   if (hinders) stop_ahead_.request_stop();
   record_.note(stands ? stood : hinders ? hindered : none);
@@ -242,7 +245,7 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
   EnginePtr engine = engines_[last_used_];
   auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), std::move(former), {}, {}});
   worker_.submit_with_epilogue(
-      [this, job, key, stop = stop_solve_.get_token(), remembered = recall_for(*job->input),
+      [this, job, key, stop = stop_solve_.get_token(), remembered = std::move(recalled),
        is_confirmed = setup_.is_confirmed(key.slot, *job->input->setting)] {
         const SlotInput& slot = *job->input;
         if (!job->engine) job->engine = std::make_shared<Engine>(*slot.setting, options());

@@ -83,6 +83,7 @@ class SolverLane {
   bool busy_ = false;
   bool ahead_ = false;
   std::shared_ptr<const SlotInput> ahead_input_;  // Of that head start.
+  estimation::Remembered ahead_remembered_;
   agreement::Key solving_;
   std::stop_source stop_ahead_, stop_solve_;
   HeadStartRecord record_;

@@ -34,9 +34,10 @@ constexpr Duration eager_solve_max = 8ms;
 // moment for this long.
 constexpr Duration standing_in_rest = 2s;
 
-// The signed solve otherwise runs beside the full one. To begin it just before the close gains less than it
-// costs this thread, which still has the last batches to read.
-constexpr Duration signed_lead_least = 4ms;
+// On a large grid, a head start that begins later than this before the latest close gains about what it costs
+// this thread, which still has the last batches to read. If it then proves wrong, it costs a stage of the
+// check. See journal/where-the-time-goes.md.
+constexpr Duration head_start_least = 4ms;
 
 // A running mean that one stall can't throw far.
 void follow(Duration& typical, Duration sample) {
@@ -336,12 +337,15 @@ void FirstVersions::advance() {
 void FirstVersions::solve_ahead(Slot slot, OpenSlot& open) {
   open.solved_ahead = intake_.attendance(open);
   if (lane_.busy() || governor_.is_strained()) return;
+  if (open.model->network.buses.size() > eager_buses_max &&
+      member_.now() + head_start_least > intake_.latest_close(slot))
+    return;
   // A whole one that is of no use delays the solve, as when a concentrator forges copies and the last ones
   // change the values. The signed part goes on however slow the solves are, since without it they stay so.
   if (open.solved_ahead == Attendance::all && typical_solve_ <= timetable_step &&
       !open.readings->has_rivals() && !last_had_rivals_ && lane_.head_starts_pay()) {
     lane_.solve_ahead(slot, open.readings->snapshot());
-  } else if (member_.now() + signed_lead_least < intake_.latest_close(slot)) {
+  } else {
     lane_.solve_signed_ahead(signed_worker_, slot, open.readings->snapshot());
   }
 }
