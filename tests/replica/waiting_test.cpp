@@ -110,13 +110,19 @@ TEST_F(Waiting, ForBatchesThatCameInTimeLosesNoFrameToABusyThread) {
     message = encode(batch);
   };
   run_for(1s);
-  for (int round = 0; round < 10; ++round) {
+  for (int round = 0; round < 3; ++round) {
     const Slot slot = run_to_a_slot(0ms);
     SimulatedHost& proposer = host(Role::estimator, agreement::seat_of(slot));
+    SimulatedHost& twin = host(Role::estimator, agreement::in_line(agreement::seat_of(slot), 1));
     proposer.freeze();
+    twin.freeze();
     run_for(cluster_->site->settings.wait + cluster_->site->settings.hop + 200us);
     proposer.thaw();
-    run_for(100ms);
+    run_for(20ms);
+    twin.thaw();
+    run_for(1s);
+    EXPECT_EQ(cluster_->audit.estimates.at({slot, 1}).estimator,
+              cluster_->site->find_node(proposer.self())->name);
     EXPECT_EQ(cluster_->audit.estimates.at({slot, 1}).absent, std::set<StationId>{}) << round;
   }
   cluster_->world.tamper = {};
