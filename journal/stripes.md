@@ -45,5 +45,5 @@ Groups' gateways, and those of a site of one cell, still take every correction. 
 
 ## A quick start
 
-`watch` and `status` read the whole model, which took 2.4 s and 249 MB at 82,000 buses. A stored binary model would still grow with the grid. `watch` never used it. `status` needs each cell's count of buses and the hash that is due, and now takes those from a gateway that knows of the same changes. It reads the model if there is no such gateway, or if an estimator has used another model within the hour.
+`watch` and `status` read the whole model, which took 2.4 s and 249 MB at 82,000 buses. A stored binary model would still grow with the grid. `watch` needs it only for the names of buses and events, and still reads it for those. `status` needs each cell's count of buses and the hash that is due, and now takes those from a gateway that knows of the same changes. It reads the model if there is no such gateway, or if an estimator has used another model within the hour.
 

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
+from .equipment import with_numbers
 from .feed import Feed
 from .records import Estimate, Skipped
 from .site import Site
@@ -44,7 +45,7 @@ class Subscription:
     ) -> None:
         if not site.gateways or first_gateway not in (None, *(gateway.name for gateway in site.gateways)):
             raise ValueError(f"the site has no gateway {first_gateway or ''}".strip())
-        self._feed = Feed(site, wanted, on_correction, two_gateways, first_gateway)
+        self._feed = Feed(site, with_numbers(wanted, site), on_correction, two_gateways, first_gateway)
         self._merger = self._feed.merger
         self._stripes: dict[int, Stripe] = {}
         self._reading: set[Stripe] = set()  # Those whose records may be on their way.

@@ -169,4 +169,4 @@ def test_watch_and_status_read_no_model_while_a_gateway_answers(grouped):
     status = cluster.status()
     assert [cell["buses"] for cell in status["cells"]] == [cells.count(1), cells.count(2)]
     assert status["late_models"] == []
-    assert cluster.watch().next(lambda record: len(record["buses"]) == 300)
+    assert [cell["cell"] for cell in cluster.watch("--buses", "none").next()["cells"]] == [1, 2]

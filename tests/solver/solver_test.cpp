@@ -228,6 +228,40 @@ TEST(Solver, FollowsBranchesIntoRegionsThatWereUnobservable) {
   EXPECT_GT(woken, 50);
 }
 
+TEST(Observability, AnswersAfterAnyChangesAsItDoesAtFirst) {
+  using enum Observability::WeakRows;
+  for (int seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    const grid::Model model = with_random_stations(awkward_network(120, dice), dice.between(0.05, 0.6), dice);
+    std::vector<InnerNode> inner_nodes;
+    for (BranchIndex branch = 0; branch < std::ssize(model.network.branches); ++branch) {
+      if (model.network.branches[branch].tap != 1) inner_nodes.push_back({branch, 1});
+    }
+    const auto rows = std::make_shared<const Rows>(model, inner_nodes);
+    const auto weak_rows = seed % 2 == 0 ? count : left_out;
+    Observability kept(rows, {}, weak_rows);
+    Flags present(rows->size(), 1);
+    Flags open = rows->out_of_service();
+    for (int round = 0; round < 100; ++round) {
+      for (int changes = dice.below(round % 10 == 0 ? 200 : 5); changes > 0; --changes)
+        present[dice.below(rows->size())] = dice.chance(0.7) ? 1 : 0;
+      for (int changes = dice.below(3); changes > 0; --changes)
+        open[dice.below(rows->branch_count())] = dice.chance(0.15) ? 1 : 0;
+      Observability fresh(rows, {}, weak_rows);
+      ASSERT_EQ(kept.analyse(present, open), fresh.analyse(present, open)) << round;
+      ASSERT_EQ(kept.useful_rows(), fresh.useful_rows()) << round;
+      ASSERT_EQ(kept.free_buses(), fresh.free_buses()) << round;
+      if (weak_rows == left_out || round % 10 != 9) continue;
+      std::vector<double> variances(present.size());
+      std::ranges::transform(present, variances.begin(),
+                             [](std::uint8_t is) { return is != 0 ? 1 : absent; });
+      ASSERT_EQ(kept.analyse(present, open),
+                Reference(model, std::vector<Complex>(present.size()), variances, open).observable());
+    }
+  }
+}
+
 TEST(Solver, GivesTheSameBitsWhateverTheThreadsAndHistory) {
   Dice dice(5);
   Bench bench = awkward(2500, dice);
@@ -264,8 +298,36 @@ TEST(Solver, GivesTheSameBitsWhenItFactorsOnlyWhatChanged) {
                     absent);
       if (round % 5 == 3) problem.branch_open[random() % problem.branch_open.size()] ^= 1;
       if (round % 10 == 4) again.solve(problem, Want::voltages_only);
-      if (round % 7 == 0) again.expect(Flags(bench.rows->size(), 1), bench.rows->out_of_service());
+      if (round % 7 == 0) again.solve_again(problem, changed, Want::factor_only);
       ASSERT_TRUE(same_bits(afresh.solve(problem), again.solve_again(problem, changed))) << round;
+    }
+  }
+}
+
+// With few stations, the other problem's branches also wake dormant rows.
+TEST(Solver, TakesBackAResultAndItsCovariancesAfterAnotherProblem) {
+  for (int seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    Bench bench{with_random_stations(awkward_network(300, dice), seed % 2 == 0 ? 0.12 : 0.5, dice)};
+    const Flags all(bench.rows->size(), 1);
+    Solver solver(bench.rows, {}, bench.team);
+    for (int round = 0; round < 8; ++round) {
+      const auto draw = [&] {
+        return random_problem(bench.model, *bench.rows, {0.1, 0.05, dice.chance(0.5) ? 0.1 : 0}, dice);
+      };
+      const Problem problem = draw();
+      const Problem other = draw();
+      Solver fresh(bench.rows, {}, bench.team);
+      solver.solve(problem);
+      solver.set_aside();
+      ASSERT_TRUE(same_bits(solver.solve_again(other, all), fresh.solve(other)));
+      solver.take_back(problem, all);
+      ASSERT_TRUE(same_bits(solver.solution(), fresh.solve(problem)));
+      for (BranchIndex branch = 0; branch < bench.rows->branch_count(); ++branch)
+        ASSERT_EQ(solver.covariance_across(branch), fresh.covariance_across(branch));
+      const NodeIndex far = dice.below(300);
+      ASSERT_EQ(solver.covariance(0, far), fresh.covariance(0, far));
     }
   }
 }
@@ -370,6 +432,14 @@ TEST(Solver, NamesTheBusesThatRoundingHidesAndSolvesTheRest) {
   EXPECT_EQ(solution.in_doubt, (std::vector<BusIndex>{1, 2}));
   EXPECT_TRUE(std::isnan(solution.voltages_pu[1].real()));
   EXPECT_LT(std::abs(solution.voltages_pu[3] - Complex{1, -0.1}), 1e-12);
+
+  const Solution expected = solution;
+  const Flags none(4);
+  EXPECT_TRUE(same_bits(expected, solver.solve_again(problem, none)));
+  solver.set_aside();
+  solver.solve(Problem(*bench.rows));
+  solver.take_back(problem, Flags(4, 1));
+  EXPECT_TRUE(same_bits(expected, solver.solution()));
 }
 
 }  // namespace

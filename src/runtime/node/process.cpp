@@ -9,6 +9,7 @@
 
 #include "base/log.hpp"
 #include "base/team.hpp"
+#include "base/trace.hpp"
 #include "node/mesh.hpp"
 #include "node/metrics.hpp"
 #include "node/stall_guard.hpp"
@@ -93,6 +94,7 @@ class ProcessHost final : public Host {
   void disconnect(Peer peer) override { mesh_.disconnect(peer); }
   net::Loop* loop() override { return &loop_; }
   [[nodiscard]] Instant loop_time() const override { return mesh_.now(); }
+  [[nodiscard]] Duration unread_for() const override { return net::steady_clock() - loop_.read_through(); }
   Disk& disk() override { return *disk_; }
 
   // Unlike std::chrono::steady_clock, this counts the time that a machine spends suspended.
@@ -182,6 +184,7 @@ void run_node(const site::SitePtr& site, const std::string& name, const Program&
   const site::NodeSpec* self = site->find_node(name);
   if (self == nullptr) throw Error("{}: there is no node named {}", site->folder.string(), name);
   log::configure(name);
+  trace::join_as(self->id);
   if (site->trial) share_machine_with_site();
   MERIDIAN_CHECK(sodium_init() >= 0);
   // Estimates are just past malloc's default threshold, where each one would be mapped, faulted in page by

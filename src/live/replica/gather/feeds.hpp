@@ -27,8 +27,8 @@ class Feeds {
 
   // Null for a concentrator that is banned or unknown.
   Feed* find(NodeId concentrator);
-  // Bit i: the slots with slot % feed_turns == i.
-  void set_wanted(std::uint8_t turns, wire::Shed shed, wire::Pressure pressure);
+  // Bit i: the slots with slot % feed_turns == i. Both sets are as in wire::FeedWanted.
+  void set_wanted(std::uint8_t turns, std::uint8_t unhurried, wire::Shed shed, wire::Pressure pressure);
   // Or was until lately. A concentrator that hasn't yet heard otherwise counts what it sends as delivered, so
   // that must be kept in case the turn comes back.
   [[nodiscard]] bool is_wanted(Slot slot) const;
@@ -46,9 +46,10 @@ class Feeds {
   }
   // All but the silent ones.
   [[nodiscard]] bool have_finished(Slot slot) const;
-  [[nodiscard]] int count_unfinished(Slot slot) const;  // Of those that are heard.
+  [[nodiscard]] int count_unfinished(Slot slot, NodeId except = 0) const;  // Of those that are heard.
+  [[nodiscard]] Duration unread_for() const { return host_.unread_for(); }
   // Whether one of those may be waited for a little longer. Each may only now and then.
-  bool grant_grace(Slot slot);
+  bool grant_grace(Slot slot, NodeId except);
   // How far most of those that are heard are behind. No minority can raise it.
   [[nodiscard]] Duration lag() const { return lag_; }
   // Whether enough is missing to spoil the estimate, of what concentrators that have yet to finish the slot

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/trace.hpp"
 #include "estimation/analysis.hpp"
 #include "replica/solve/area_frequencies.hpp"
 
@@ -10,7 +11,7 @@ namespace {
 
 bool have_same_stations(const estimation::Readings& one, const estimation::Readings& other) {
   constexpr auto why_unusable = &estimation::StationReading::unusable;
-  return one.time == other.time &&
+  return one.time == other.time && one.rivals.size() == other.rivals.size() &&
          std::ranges::equal(one.stations, other.stations, {}, why_unusable, why_unusable);
 }
 
@@ -43,13 +44,33 @@ struct SolverLane::Engine {
         wire::restate_for_model(*input.model, *arrangement, restated.emplace(*state));
     }
     const estimation::State& published = restated ? *restated : *state;
-    packed.record = std::make_shared<const Bytes>(encoder.encode(
-        std::move(label), published, estimator.team(), [&] { return frequencies.of(input, published); }));
+    packed.record =
+        std::make_shared<const Bytes>(encoder.encode(std::move(label), published, estimator.team(), [&] {
+          return frequencies.of(input, published, estimator.team());
+        }));
     packed.digest = sha256(*packed.record);
     packed_state = std::move(state);
     packed_key = key;
     packed_frequencies.assign(measured.begin(), measured.end());
     return packed;
+  }
+
+  estimation::StatePtr conclude(agreement::Key key, const estimation::Readings& readings,
+                                const estimation::Remembered& remembered, const std::stop_token& stop) {
+    if (key.version > 1 || !trace::is_on()) return estimator.conclude(readings, &remembered, stop);
+    const auto so_far_us = [&](std::size_t stage) {
+      return static_cast<std::int64_t>(
+          1000 * estimator.stage_times().of(static_cast<estimation::Stage>(stage)).count());
+    };
+    std::array<std::int64_t, estimation::stage_names.size()> before_us{};
+    for (std::size_t stage = 0; stage < before_us.size(); ++stage) before_us[stage] = so_far_us(stage);
+    trace::mark(trace::Step::check_began, key.slot, 0, estimator.team().helper_ids());
+    estimation::StatePtr state = estimator.conclude(readings, &remembered, stop);
+    for (std::size_t stage = 0; stage < before_us.size(); ++stage)
+      trace::note(trace::Step::stage, key.slot,
+                  static_cast<int>((so_far_us(stage) - before_us[stage]) * trace::stages_max + stage));
+    trace::mark(trace::Step::check_ended, key.slot, estimator.solves(), estimator.team().helper_ids());
+    return state;
   }
 
   void catch_up(const StepStore& store, Instant time) {
@@ -176,21 +197,27 @@ void SolverLane::start_ahead(node::Worker& worker, const switching::Setting& set
 void SolverLane::solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& input) {
   if (ahead_ || !is_ready_for(*input->setting)) return;
   ahead_input_ = input;
+  ahead_remembered_ = recall_for(*input);
   change_over_to(input->setting->key());
   stop_ahead_ = {};
   start_ahead(
       worker_, *input->setting, ahead_,
-      [this, slot, input, remembered = recall_for(*input), stop = stop_ahead_.get_token()](Engine& engine) {
+      [this, slot, input, remembered = ahead_remembered_, stop = stop_ahead_.get_token()](Engine& engine) {
+        trace::mark(trace::Step::ahead_began, slot);
         engine.catch_up(setup_.steps, input->readings.time);
         const estimation::StatePtr state = engine.estimator.solve_ahead(input->readings, &remembered, stop);
         if (!stop.stop_requested()) engine.pack({slot, 1}, label(), state, *input);
+        trace::mark(trace::Step::ahead_ended, slot);
       });
 }
 
-void SolverLane::solve_signed_ahead(node::Worker& beside, const std::shared_ptr<const SlotInput>& input) {
+void SolverLane::solve_signed_ahead(node::Worker& beside, Slot slot,
+                                    const std::shared_ptr<const SlotInput>& input) {
   start_ahead(beside, *input->setting, signed_ahead_,
-              [input, remembered = recall_for(*input)](Engine& engine) {
+              [slot, input, remembered = recall_for(*input)](Engine& engine) {
+                trace::mark(trace::Step::signed_began, slot);
                 engine.estimator.solve_signed_ahead(input->readings, &remembered);
+                trace::mark(trace::Step::signed_ended, slot);
               });
 }
 
@@ -201,7 +228,9 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
   stop_solve_ = {};
   const auto guess = std::exchange(ahead_input_, nullptr);
   using enum HeadStartRecord::Outcome;
-  const bool stands = guess && have_same_stations(guess->readings, input->readings);
+  estimation::Remembered recalled = recall_for(*input);
+  const bool stands = guess && have_same_stations(guess->readings, input->readings) &&
+                      recalled.solves_like(ahead_remembered_);
   const bool hinders = guess && !stands && ahead_;
   if (hinders) stop_ahead_.request_stop();
   record_.note(stands ? stood : hinders ? hindered : none);
@@ -218,17 +247,18 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
   EnginePtr engine = engines_[last_used_];
   auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), std::move(former), {}, {}});
   worker_.submit_with_epilogue(
-      [this, job, key, stop = stop_solve_.get_token(), remembered = recall_for(*job->input),
+      [this, job, key, stop = stop_solve_.get_token(), remembered = std::move(recalled),
        is_confirmed = setup_.is_confirmed(key.slot, *job->input->setting)] {
         const SlotInput& slot = *job->input;
         if (!job->engine) job->engine = std::make_shared<Engine>(*slot.setting, options());
         if (const EnginePtr before = std::move(job->former))
           job->engine->estimator.take_over_from(before->estimator);
         job->engine->catch_up(setup_.steps, slot.readings.time);
-        job->state = job->engine->estimator.conclude(slot.readings, &remembered, stop);
+        job->state = job->engine->conclude(key, slot.readings, remembered, stop);
         if (!job->state) return;
         job->value = job->engine->pack(key, label(),
                                        is_confirmed ? job->state : with_unconfirmed_model(*job->state), slot);
+        if (key.version == 1) trace::mark(trace::Step::packed, key.slot);
       },
       [this, job, key](Instant now) {
         busy_ = false;
@@ -245,6 +275,7 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
         job->engine->estimator.remember();
         if (key.version == 1 && steps.wants_newer(job->input->readings.time))
           steps.keep(job->engine->estimator.learnt_steps());
+        if (key.version == 1) trace::mark(trace::Step::remembered, key.slot);
       });
 }
 
