@@ -235,3 +235,13 @@ alone, and 64 are usable if frames take 5 ms. We put that down to the clocks and
 copying the kit took 250 of the 343 core-hours. The rehearsal took 33.
 
 [The manual](../docs/scale.md) has all the figures. What is left, in order: gateways of the whole grid at 82,000 buses, the first two seconds after a distant zone's loss, and the cores.
+
+## With stripes
+
+Subscribers of the whole grid now take [stripes](stripes.md), so the plan has no relays, and 40 gateways' machines in place of 61. The floor's probe takes stripes too, which can only lower it.
+
+**The question for 11,000 buses** (39 machines): on separate machines, what is the storm's usable state age with this release's checks and [fewer writes](fewer-writes.md), beside the floor? Does a quiet standby still keep the age within 15 ms while a gateway's machine fails? One machine has no real crossings, and its subscribers compete with the solver.
+
+**The question for 30,000 buses** (92 machines): do stripes deliver every timestamp when each gateway has a link of its own, in the storm while a machine of each role fails? Do the groups' gateways share the bytes evenly? Loopback has no limit for each machine. This also rehearses the next size at a third of its cost.
+
+**The question for 82,000 buses** (249 machines), to be asked only if that run skips nothing: do 1,000 subscribers get every timestamp in calm and in the storm, where those of the whole grid lost 5% and 65%? Its nodes need 150 cores, so one machine can't say.
