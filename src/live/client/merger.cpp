@@ -69,9 +69,8 @@ std::optional<Slot> Merger::first_lacking(const Within& within) const {
 }
 
 bool Merger::lacks_a_cell(Slot slot, const Within& within) const {
-  return std::ranges::any_of(cells_at(slot), [&](CellId cell) {
-    return within(cell) && !waiting_.contains({slot, 1, cell});
-  });
+  return std::ranges::any_of(
+      cells_at(slot), [&](CellId cell) { return within(cell) && !waiting_.contains({slot, 1, cell}); });
 }
 
 bool Merger::has_skip_of_a_cell(Slot slot, const Within& within) const {

@@ -361,7 +361,7 @@ BranchSettings ModelHistory::edit(grid::Network& network, const grid::Network& b
   auto next = meant.begin();
   for (const Step* step : all) {
     const std::optional<MeantBranch>* own = follows(step) ? &*next++ : nullptr;
-    own != nullptr&&* own ? settings.apply(*step->action, **own) : settings.apply(*step->action);
+    own != nullptr && *own ? settings.apply(*step->action, **own) : settings.apply(*step->action);
   }
   return settings;
 }

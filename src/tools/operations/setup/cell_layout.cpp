@@ -34,7 +34,7 @@ std::vector<Taker> turns_for(const std::map<Taker, int>& shares) {
   return {takers.begin(), takers.end()};
 }
 
-std::size_t count_places(const Row& nodes, std::string site::NodeSpec::*place) {
+std::size_t count_places(const Row& nodes, std::string site::NodeSpec::* place) {
   std::set<std::string_view> places;
   for (const site::NodeSpec* node : nodes) places.insert(node->*place);
   return places.size();
@@ -125,7 +125,7 @@ std::map<CellId, Row> concentrators_by_cell(const grid::Model& model, const site
 
   // A station's list must outlive two machines and a zone, if the site's concentrators as a whole can.
   const auto suffices = [&](CellId cell) {
-    const auto is_spread = [&](std::string site::NodeSpec::*place, std::size_t wanted) {
+    const auto is_spread = [&](std::string site::NodeSpec::* place, std::size_t wanted) {
       return count_places(own[cell], place) >= std::min(wanted, count_places(all, place));
     };
     return std::ssize(own[cell]) >= concentrators_per_cell_least && is_spread(&site::NodeSpec::machine, 3) &&
