@@ -93,7 +93,7 @@ class Plan:
         count, mbit_s = each, group_mbit / each
         if self.groups > 1:
             count = each * self.groups + WHOLE_GRID_GATEWAYS
-            mbit_s = max(mbit_s, size.buses * FEED_MBIT_PER_BUS)  # What those take in. No number of them helps.
+            mbit_s = max(mbit_s, size.buses * FEED_MBIT_PER_BUS)  # Each of those takes in as much.
         packets_s = 1100 * self.cells + 400 * size.subscribers / count
         return Tier("gateway", count, 3, count, packets_s, mbit_s)
 

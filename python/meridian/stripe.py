@@ -223,7 +223,8 @@ class Stripe:
             return not self.is_idle and steady - self._started > FIRST_CHOICE_GRACE_S
         # While records still come, it is we who are behind, and a second copy would only add to that.
         starved = steady - self._last_read > READING_SPAN_S
-        return starved and self._feed.now_s() - self._due / self._site.frames_per_second > self._expected_age_s
+        age_s = self._feed.now_s() - self._due / self._site.frames_per_second
+        return starved and age_s > self._expected_age_s
 
     def _linked(self) -> list[Source]:
         return [source for source in self._sources if source.link]
