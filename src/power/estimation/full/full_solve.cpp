@@ -400,9 +400,10 @@ std::vector<ChannelIndex> FullSolve::find_fringes(const UsualSteps& usual, const
     if (neighbour_test_.is_near_plot(bus) || selection.reason(row) == Reason::impossible_injection)
       plotted.push_back(bus);
   });
+  fringe_.outline(plotted, 2);
   std::vector<ChannelIndex> suspects;
   for (const auto& [bus, lines_away, is_ringed, value, expected] :
-       fringe_.find(plotted, 2, {*solution_, signed_state, usual, selection})) {
+       fringe_.find({*solution_, signed_state, usual, selection})) {
     // The log of the odds of a lie. They are even at the plot, and fall by e with each line. A ring of liars
     // more likely holds others than not.
     const auto odds = static_cast<float>(is_ringed ? 2 : -lines_away);

@@ -259,12 +259,12 @@ void Check::examine_buses() {
     if (positions_->yards)
       hidden_splits_.find(*positions_->yards, selection, intake_.values_pu(), full_solve_.solution());
     bus_states_.mark_dead(solves(), selection);
-    recent_moves_.find_leaders(selection, full_solve_.solution());
-    state_.buses.resize(layout_.bus_count);
+    recent_moves_.find_candidates(selection, full_solve_.solution(), signed_solve_.state());
   };
   side_by_side(
       team_, find_crowds, [&] { bus_states_.hear_witnesses(solves(), selection, team_); },
-      [&] { reliance_.follow_flags(full_solve_.problem(), selection, team_); }, find_the_rest);
+      [&] { reliance_.follow_flags(full_solve_.problem(), selection, team_); }, find_the_rest,
+      [&] { state_.buses.resize(layout_.bus_count); });
 }
 
 void Check::list_findings() {
@@ -344,7 +344,11 @@ State Check::conclude() {
   loose_bounds_.enclose_as_estimated(signed_solve_, *positions_, full_solve_.problem().branch_open);
   std::vector<BusIndex> signed_valued;
   const auto make_buses = [&] {
-    signed_valued = assess();
+    const BusStates::Evidence evidence{solves(), *undisputed_};
+    const auto leads = [&](BusIndex bus) { return bus_states_.is_anchored_and_live(evidence, bus); };
+    side_by_side(
+        team_, [&] { recent_moves_.search_from_leaders(selection_, leads); },
+        [&] { signed_valued = assess(); });
     recent_moves_.find_frames(selection_, state_.buses);
   };
   const auto name_all = [&] {

@@ -50,11 +50,14 @@ Fringe::Fringe(const Layout& layout, Spurs spurs)
   }
 }
 
-void Fringe::find_region(std::span<const BusIndex> plotted, std::span<const BusIndex> lesser, int lines_max) {
+void Fringe::outline(std::span<const BusIndex> plotted, int lines_max, std::span<const BusIndex> lesser) {
+  lines_max_ = lines_max;
   for (const BusIndex bus : region_) lines_away_[bus] = outside;
   region_.clear();
   std::vector<BusIndex> entries(plotted.begin(), plotted.end());
-  for (int lines = 0; lines <= lines_max; ++lines) {
+  if (!plotted.empty()) solver::fetch_whole(first_legs_);
+  // One more, as the nearest signed value may be further out.
+  for (int lines = 0; lines <= lines_max + 1; ++lines) {
     std::size_t next = region_.size();
     const auto reach = [&](BusIndex bus) {
       if (lines_away_[bus] != outside) return;
@@ -149,23 +152,21 @@ void Fringe::carry_signed_values(const Evidence& evidence) {
   }
 }
 
-std::vector<Fringe::Bus> Fringe::find(std::span<const BusIndex> plotted, int lines_max,
-                                      const Evidence& evidence, std::span<const BusIndex> lesser) {
-  if (plotted.empty() && lesser.empty()) return {};
-  if (!plotted.empty()) {
+std::vector<Fringe::Bus> Fringe::find(const Evidence& evidence) {
+  constexpr std::size_t worth_fetching_one_in = 16;
+  if (region_.empty()) return {};
+  if (worth_fetching_one_in * region_.size() > lines_away_.size()) {
     layout_.neighbours_of.fetch();
-    solver::fetch_whole(first_legs_);
     solver::fetch_whole(evidence.solution.variances);
     solver::fetch_whole(evidence.signed_state.variances);
   }
-  find_region(plotted, lesser, lines_max + 1);  // The nearest signed value may be further out.
-  const Flags ringed = add_pockets(lines_max, evidence);
-  if (spurs_ == Spurs::included) add_spurs(lines_max, evidence);
+  const Flags ringed = add_pockets(lines_max_, evidence);
+  if (spurs_ == Spurs::included) add_spurs(lines_max_, evidence);
   carry_signed_values(evidence);
   const solver::Solution& solution = evidence.solution;
   std::vector<Bus> found;
   for (const BusIndex bus : region_) {
-    if (lines_away_[bus] > lines_max || !evidence.has_value(bus) || evidence.is_anchor(bus)) continue;
+    if (lines_away_[bus] > lines_max_ || !evidence.has_value(bus) || evidence.is_anchor(bus)) continue;
     const View value{std::complex<float>(solution.voltages_pu[bus]),
                      static_cast<float>(solution.variances[bus])};
     found.push_back({bus, lines_away_[bus], ringed[bus] != 0, value, expected_[bus]});

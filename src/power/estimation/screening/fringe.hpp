@@ -38,11 +38,12 @@ class Fringe {
 
   explicit Fringe(const Layout& layout, Spurs spurs = Spurs::left_out);
 
-  // Those with a value that is not anchored, up to so many lines from the substations of the `plotted` buses.
-  // A small pocket that gaps cut off from every anchor is in it whole, if at all. The `lesser` buses count as
-  // a line away.
-  std::vector<Bus> find(std::span<const BusIndex> plotted, int lines_max, const Evidence& evidence,
-                        std::span<const BusIndex> lesser = {});
+  // First this, which needs no solve. It reaches so many lines from the substations of the `plotted` buses.
+  // The `lesser` buses count as a line away.
+  void outline(std::span<const BusIndex> plotted, int lines_max, std::span<const BusIndex> lesser = {});
+  // Then, once: those buses that have a value that is not anchored. A small pocket that gaps cut off from
+  // every anchor is in it whole, if at all.
+  std::vector<Bus> find(const Evidence& evidence);
 
  private:
   struct Leg {
@@ -55,7 +56,6 @@ class Fringe {
   [[nodiscard]] std::span<const Leg> legs_at(BusIndex bus) const {
     return {legs_.data() + first_legs_[bus], legs_.data() + first_legs_[bus + 1]};
   }
-  void find_region(std::span<const BusIndex> plotted, std::span<const BusIndex> lesser, int lines_max);
   // Returns, by bus, those that are ringed.
   Flags add_pockets(int lines_max, const Evidence& evidence);
   void add_spurs(int lines_max, const Evidence& evidence);
@@ -67,6 +67,7 @@ class Fringe {
   Spurs spurs_;
   Stream<Leg> legs_;
   Stream<std::int32_t> first_legs_{0};  // By bus, and one more.
+  int lines_max_ = 0;
   std::vector<BusIndex> region_;
   std::vector<std::int8_t> lines_away_;  // By bus: from the plot.
   std::vector<View> expected_;           // By bus. It holds only in the region.

@@ -269,18 +269,28 @@ std::vector<BusIndex> BusStates::assess(const Evidence& evidence, const Selectio
   return signed_valued;
 }
 
+inline BusStates::Basis BusStates::basis_of(const Evidence& evidence, BusIndex bus) const {
+  const bool has_lapsed = evidence.full.observable[bus] == 0 && !evidence.undisputed.lapsed.empty() &&
+                          evidence.undisputed.lapsed[bus] != 0;
+  if (dead_[bus] != 0 || has_lapsed) return Basis::none;
+  if (anchors(evidence.signed_only, bus) &&
+      (is_proven(evidence.signed_only, bus) || reliance_.keeps_signed_value(bus)))
+    return Basis::signed_solve;
+  if (determines(evidence.full, bus) && !reliance_.is_withheld(bus)) return Basis::full_solve;
+  return determines(evidence.signed_only, bus) ? Basis::signed_solve : Basis::none;
+}
+
+bool BusStates::is_anchored_and_live(const Evidence& evidence, BusIndex bus) const {
+  BusState state;
+  if (basis_of(evidence, bus) == Basis::signed_solve) assess_bounded(evidence, bus, state);
+  return state.status == BusStatus::anchored && std::norm(state.voltage_pu) > square(live_voltage_min_pu);
+}
+
 void BusStates::assess(const Evidence& evidence, BusIndex bus, BusState& state) {
-  const bool has_value = determines(evidence.full, bus) && !reliance_.is_withheld(bus);
-  const bool has_signed_value = determines(evidence.signed_only, bus);
   state.dead = dead_[bus] != 0;
-  if (state.dead) return;
-  if (evidence.full.observable[bus] == 0 && !evidence.undisputed.lapsed.empty() &&
-      evidence.undisputed.lapsed[bus] != 0)
-    return;
-  const bool is_bounded = anchors(evidence.signed_only, bus) &&
-                          (is_proven(evidence.signed_only, bus) || reliance_.keeps_signed_value(bus));
-  if (is_bounded || (has_signed_value && !has_value)) return assess_bounded(evidence, bus, state);
-  if (!has_value) return;
+  const Basis basis = basis_of(evidence, bus);
+  if (basis == Basis::signed_solve) assess_bounded(evidence, bus, state);
+  if (basis != Basis::full_solve) return;
   // A voltage that no grid could have comes from a wrong reading or a wrong model, unless a sensor sees it.
   const bool is_absurd = std::norm(evidence.full.voltages_pu[bus]) > square(credible_voltage_max_pu);
   const auto measures_it = [&](ChannelIndex viewer) {
@@ -303,7 +313,8 @@ void BusStates::assess(const Evidence& evidence, BusIndex bus, BusState& state) 
                                    alarm_score * evidence.undisputed.variances[bus];
   if ((is_absurd && !is_signed_alike) || reliance_.rests_on_flagged(bus)) {
     state.status = BusStatus::contested;
-    if (has_signed_value) state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
+    if (determines(evidence.signed_only, bus))
+      state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   }
 }
 

@@ -39,6 +39,8 @@ class BusStates {
   void mark_dead(const Solves& evidence, const Selection& selection);
   [[nodiscard]] const Witnesses& witnesses() const { return witnesses_; }
 
+  // As `assess` will find, beside which it may run.
+  [[nodiscard]] bool is_anchored_and_live(const Evidence& evidence, BusIndex bus) const;
   // Fills `states`. Returns the buses that have the signed solve's value in place of the full one's.
   std::vector<BusIndex> assess(const Evidence& evidence, const Selection& selection,
                                std::span<BusState> states, Team& team);
@@ -50,6 +52,9 @@ class BusStates {
   [[nodiscard]] bool is_widened_for_liars(BusIndex bus, const BusState& state) const;
 
  private:
+  enum class Basis : std::uint8_t { none, signed_solve, full_solve };
+
+  [[nodiscard]] Basis basis_of(const Evidence& evidence, BusIndex bus) const;
   // Nobody reads it, and the current that shows it may be in the middle of a step.
   [[nodiscard]] bool is_unsteady(const SignedState& signed_only, BusIndex bus) const;
   void widen_if_untied(const Solves& evidence, const Selection& selection, BusIndex bus,

@@ -76,15 +76,11 @@ void Crowds::mark_beside_liars(const Evidence& evidence, const Selection& select
 // also cover whatever bend the nearest signed values and the case's flows leave room for. This goes by no
 // history, so a solver that has just started claims no more than it knows.
 void Crowds::allow_for_bends(const solver::Solution& full, const Selection& selection) {
-  if (!widens_sigmas_) return;
-  // A plot that has a quarter of the channels may have any other.
-  constexpr int everywhere_lines = 30;
-  const int lines = 4 * std::ssize(accused_) > layout_.channel_count ? everywhere_lines : crowd_fringe_lines;
   // Liars survive the tests just where the expectation errs their way, so its error there is larger than
   // usual.
   constexpr double expectation_sigmas = 2;
   for (const auto& [bus, lines_away, is_ringed, value, expected] :
-       fringe_.find(plotted_, lines, {full, *undisputed_, case_steps_, selection}, unsettled_)) {
+       fringe_.find({full, *undisputed_, case_steps_, selection})) {
     const View miss = expected.exists() ? miss_without_taps(value, expected) : View{{}, lie_variance};
     const double room_pu =
         size_of(miss.voltage_pu) + expectation_sigmas * std::sqrt(std::min(miss.variance, 4 * lie_variance));
@@ -98,6 +94,8 @@ void Crowds::allow_for_bends(const solver::Solution& full, const Selection& sele
 void Crowds::find_plots(const Selection& selection) {
   layout_.viewers_of.fetch();
   solver::fetch_whole(layout_.owners);
+  plotted_.clear();
+  unsettled_.clear();
   StationIndex station = -1;
   Stations partners;
   for (const ChannelIndex channel : accused_) {
@@ -118,7 +116,15 @@ void Crowds::find_plots(const Selection& selection) {
   });
 }
 
-// So may an impossible injection, or a signed station that all its neighbours contradict.
+void Crowds::outline_fringe() {
+  // A plot that has a quarter of the channels may have any other.
+  constexpr int everywhere_lines = 30;
+  const int lines = 4 * std::ssize(accused_) > layout_.channel_count ? everywhere_lines : crowd_fringe_lines;
+  if (widens_sigmas_) fringe_.outline(plotted_, lines, unsettled_);
+}
+
+// An impossible injection may give a crowd away too, and so may a signed station that all its neighbours
+// contradict.
 void Crowds::mark_near_crowds(const Evidence& evidence, const Selection& selection) {
   std::vector<BusIndex> crowded = plotted_;
   crowded.insert(crowded.end(), evidence.absurd.begin(), evidence.absurd.end());
@@ -170,8 +176,7 @@ void Crowds::find(const Evidence& evidence, const std::function<const SignedStat
                   const Selection& selection, Team& team) {
   for (Flags* marks : {&adrift_, &beside_liars_, &near_crowds_, &seen_only_by_liars_, &has_room_})
     marks->assign(layout_.bus_count, 0);
-  plotted_.clear();
-  unsettled_.clear();
+  fringe_.outline({}, 0);
   const auto take_undisputed = [&] { undisputed_ = &solve_undisputed(); };
   if (selection.accused_stations(2) < 2) {
     has_pockets_ = !evidence.absurd.empty() || has_set_aside(selection);
@@ -189,7 +194,7 @@ void Crowds::find(const Evidence& evidence, const std::function<const SignedStat
   };
   const auto find_near = [&] {
     find_plots(selection);
-    mark_near_crowds(evidence, selection);
+    side_by_side(team, [&] { outline_fringe(); }, [&] { mark_near_crowds(evidence, selection); });
   };
   side_by_side(team, take_undisputed, [&] {
     list_accused(selection);

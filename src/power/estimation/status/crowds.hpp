@@ -40,6 +40,7 @@ class Crowds {
   void tie_pockets();
   void mark_beside_liars(const Evidence& evidence, const Selection& selection);
   void find_plots(const Selection& selection);
+  void outline_fringe();
   void mark_near_crowds(const Evidence& evidence, const Selection& selection);
   void find_seen_only_by_liars(const Selection& selection);
 

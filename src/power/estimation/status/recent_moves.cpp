@@ -3,7 +3,6 @@
 #include <unordered_map>
 #include <utility>
 
-#include "estimation/signed/signed_state.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/status/lone_voltages.hpp"
 
@@ -107,16 +106,15 @@ void RecentMoves::begin_frame(BusIndex bus, const Frame& frame) {
   if (std::exchange(is_reached_[bus], 1) == 0) reached_[reached_count_++] = bus;
 }
 
-// Breadth first, from reached_[first] on. A checked bus on the way begins a frame of its own, as one station
-// can move it only a little. Several liars can move it by anything, and one that is found seldom comes alone.
-void RecentMoves::spread(std::size_t first, std::span<const BusState> buses, const auto& is_open) {
-  const std::size_t first_new = reached_count_;
+// Breadth first, from reached_[first] on.
+void RecentMoves::search(std::size_t first, const auto& is_open) {
   // Whether a bus is new can't be predicted, so each is written down, and kept only if it is.
-  std::size_t count = first_new;
+  std::size_t count = reached_count_;
+  const std::size_t bus_count = layout_.bus_count;
   BusIndex* const reached = reached_.data();
   BusIndex* const parents = parents_.data();
   std::uint8_t* const is_reached = is_reached_.data();
-  for (std::size_t next = first; next < count && count < buses.size(); ++next) {
+  for (std::size_t next = first; next < count && count < bus_count; ++next) {
     const BusIndex parent = reached[next];
     solver::prefetch(layout_.topology.ends_at(reached[std::min(next + 8, count - 1)]).data());
     for (const grid::BranchEnd& end : layout_.topology.ends_at(parent)) {
@@ -128,9 +126,15 @@ void RecentMoves::spread(std::size_t first, std::span<const BusState> buses, con
     }
   }
   reached_count_ = count;
-  for (std::size_t at = first_new; at < count; ++at) {
-    const BusIndex bus = reached[at];
-    const std::int32_t frame = frame_of_[bus] = frame_of_[parents[at]];
+}
+
+// To those that a search found, from reached_[first] on. A checked bus on the way begins a frame of its own,
+// as one station can move it only a little. Several liars can move it by anything, and one that is found
+// seldom comes alone.
+void RecentMoves::pass_frames_on(std::size_t first, std::span<const BusState> buses) {
+  for (std::size_t at = first; at < reached_count_; ++at) {
+    const BusIndex bus = reached_[at];
+    const std::int32_t frame = frame_of_[bus] = frame_of_[parents_[at]];
     if (accused_ > 0 || !is_reference(bus, buses[bus], BusStatus::checked)) continue;
     const Phasor first_factor = frames_[frame].first_factor;
     begin_frame(bus, {quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu), bus, first_factor,
@@ -139,21 +143,42 @@ void RecentMoves::spread(std::size_t first, std::span<const BusState> buses, con
   }
 }
 
-void RecentMoves::find_leaders(const Selection& selection, const solver::Solution& full) {
+void RecentMoves::spread(std::size_t first, std::span<const BusState> buses, const auto& is_open) {
+  const std::size_t first_found = reached_count_;
+  search(first, is_open);
+  pass_frames_on(first_found, buses);
+}
+
+void RecentMoves::find_candidates(const Selection& selection, const solver::Solution& full,
+                                  const SignedState& signed_only) {
   mark_borne_out(layout_, full, selection, borne_out_);
   accused_ = selection.accused_stations(2);
-  if (accused_ <= 1) return;
-  speaks_against_ = borne_out_;
-  selection.for_each_demoted([&](RowIndex row) {
-    if (layout_.is_channel(row) && selection.is_accused(row))
-      speaks_against_[layout_.meters[row].seen_bus] = 1;
-  });
+  if (accused_ > 1) {
+    speaks_against_ = borne_out_;
+    selection.for_each_demoted([&](RowIndex row) {
+      if (layout_.is_channel(row) && selection.is_accused(row))
+        speaks_against_[layout_.meters[row].seen_bus] = 1;
+    });
+  }
+  candidates_.clear();
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    if (signed_only.variances[bus] <= square(observable_sigma_max_pu) && ties_.is_read(bus) &&
+        may_lead(bus) && std::norm(usual_[bus].voltage_pu) > square(live_voltage_min_pu))
+      candidates_.push_back(bus);
+  }
+}
+
+void RecentMoves::search_from_leaders(const Selection& selection,
+                                      const std::function<bool(BusIndex)>& is_anchored_and_live) {
+  is_reached_.assign(layout_.bus_count, 0);
+  reached_count_ = leaders_ =
+      std::ranges::copy_if(candidates_, reached_.begin(), is_anchored_and_live).out - reached_.begin();
+  for (const BusIndex bus : std::span(reached_).first(leaders_)) is_reached_[bus] = 1;
+  search(0, [&](BranchIndex branch) { return selection.branch(branch) == BranchState::open; });
 }
 
 void RecentMoves::find_frames(const Selection& selection, std::span<const BusState> buses) {
   frames_.clear();
-  reached_count_ = 0;
-  is_reached_.assign(layout_.bus_count, 0);
   const auto is_done = [&] { return reached_count_ == buses.size(); };
   const auto reached_from = [&](std::size_t first) {
     return std::span(reached_).first(reached_count_).subspan(first);
@@ -164,16 +189,14 @@ void RecentMoves::find_frames(const Selection& selection, std::span<const BusSta
     const Phasor factor = quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu);
     begin_frame(bus, {factor, bus, factor, static_cast<float>(buses[bus].sigma_pu / alarm_sigmas)});
   };
+  std::ranges::for_each(std::span(reached_).first(leaders_), begin_at);
+  pass_frames_on(leaders_, buses);
   // An island turns at its own frequency, so its own buses come first, even if they are only checked.
-  for (const BusStatus status : {BusStatus::anchored, BusStatus::checked}) {
-    const std::size_t first = reached_count_;
-    for (BusIndex bus = 0; bus < layout_.bus_count && !is_done(); ++bus) {
-      if (ties_.is_read(bus) && is_reached_[bus] == 0 && (status == BusStatus::checked || may_lead(bus)) &&
-          is_reference(bus, buses[bus], status))
-        begin_at(bus);
-    }
-    spread(first, buses, seems_open);
-  }
+  const std::size_t first_checked = reached_count_;
+  solver::for_each_flag(is_reached_, 0, [&](BusIndex bus) {
+    if (is_reference(bus, buses[bus], BusStatus::checked)) begin_at(bus);
+  });
+  spread(first_checked, buses, seems_open);
   // Or only lone. The mean of a large island is then steadier than that one sensor.
   for (BusIndex bus = 0; bus < layout_.bus_count && !is_done(); ++bus) {
     if (is_reached_[bus] != 0 || !is_reference(bus, buses[bus], BusStatus::anchored)) continue;

@@ -4,6 +4,7 @@
 #include "estimation/facts/shown_ties.hpp"
 #include "estimation/memory/learnt_steps.hpp"
 #include "estimation/selection.hpp"
+#include "estimation/signed/signed_state.hpp"
 #include "solver/solver.hpp"
 
 namespace meridian::estimation {
@@ -17,9 +18,12 @@ class RecentMoves {
   // Not `widens` in a network that is declared exact. The caller keeps `ties` up to date.
   RecentMoves(const Layout& layout, const ShownTies& ties, bool widens);
 
-  // Three steps, none of which changes what later timestamps go by. The second needs final sigmas only
-  // where a bus is anchored or checked.
-  void find_leaders(const Selection& selection, const solver::Solution& full);
+  // Four steps, none of which changes what later timestamps go by. The first two need no states, and the
+  // third needs final sigmas only where a bus is anchored or checked.
+  void find_candidates(const Selection& selection, const solver::Solution& full,
+                       const SignedState& signed_only);
+  void search_from_leaders(const Selection& selection,
+                           const std::function<bool(BusIndex)>& is_anchored_and_live);
   void find_frames(const Selection& selection, std::span<const BusState> buses);
   void widen(Instant time, std::span<BusState> buses, Team& team);
   // By bus: as the last widen() found them.
@@ -49,6 +53,8 @@ class RecentMoves {
   };
 
   void begin_frame(BusIndex bus, const Frame& frame);
+  void search(std::size_t first, const auto& is_open);
+  void pass_frames_on(std::size_t first, std::span<const BusState> buses);
   void spread(std::size_t first, std::span<const BusState> buses, const auto& is_open);
   void widen(BusIndex bus, float gap_s, float fading, BusState& state);
   [[nodiscard]] Phasor turn_of(std::span<const BusIndex> some, std::span<const BusState> buses) const;
@@ -70,7 +76,9 @@ class RecentMoves {
   int accused_ = 0;  // Stations, counted up to two.
   // By bus.
   Flags borne_out_;
-  Flags speaks_against_;  // It is borne out, or an accused channel sees it.
+  Flags speaks_against_;              // It is borne out, or an accused channel sees it.
+  std::vector<BusIndex> candidates_;  // They lead a frame if they turn out to be anchored.
+  std::size_t leaders_ = 0;           // The first so many of `reached_`.
   std::vector<Frame> frames_;
   std::vector<std::int32_t> frame_of_;  // By bus.
   std::vector<BusIndex> reached_;       // The first `reached_count_` of these, in order.
