@@ -83,10 +83,10 @@ bool Scheduler::test_and_grade(bool is_solved, const std::stop_token& stop) {
   if (stop.stop_requested()) return false;
   team_.run(2, [&](int task) {
     if (task == 0) check_.survey();
-    if (task == 0) check_.grade();
+    if (task == 0 && !stop.stop_requested()) check_.grade();
     if (task == 1 && is_enclosed_) check_.enclose_as_estimated();
   });
-  return true;
+  return !stop.stop_requested();
 }
 
 void Scheduler::remember() {
