@@ -17,7 +17,6 @@
 #include "concentrator/sources/lost_keys.hpp"
 #include "devices/socket_network.hpp"
 #include "node/link_messages.hpp"
-#include "node/unread.hpp"
 #include "site/folder.hpp"
 #include "site/history/history.hpp"
 #include "wire/model_preparation.hpp"
@@ -151,7 +150,7 @@ class Concentrator final : public node::Node {
 
   void on_wake(Instant now) override {
     latest_wake_ = std::max(latest_wake_, now - wake_asked_);
-    const Instant sockets_read_through = now - node::unread_for(host_);
+    const Instant sockets_read_through = now - host_.unread_for();
     const Duration devices_behind = devices_ ? devices_->unread_for() : 0us;
     const Instant read_before =
         std::exchange(read_through_, std::min(sockets_read_through, now - devices_behind));
