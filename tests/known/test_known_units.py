@@ -85,10 +85,6 @@ def test_a_bend_with_no_signed_station_costs_few_honest_channels(lab):
     unit(lab, "estimation", "CostFewHonestChannelsInABendWhereNoStationSigns")
 
 
-def test_an_overloads_skips_name_it(lab):
-    unit(lab, "replica", "IsNamedByTheSkipsThatItCauses")
-
-
 def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
     unit(lab, "concentrator", "AForgerWithAConcentratorsSecretKeepsNoMacFrameOut")
 

@@ -43,10 +43,11 @@ TEST(Overload, SomeTimestampsAreGivenUpAndTheRestAreOnTime) {
   for (std::uint64_t seed = 1; seed <= 24; ++seed) EXPECT_TRUE(count_under_overload(seed).is_good()) << seed;
 }
 
-// The fewest of 240 timestamps in any run.
+// The least of any run, over 240 timestamps.
 struct Squeezed {
   int whole = 240;
   int told = 240;  // Skips that named the overload.
+  double most_shed = 1;
 };
 
 // All five share a part of the cores that they took in calm. Down to a quarter, it is enough that twins and
@@ -63,14 +64,21 @@ Squeezed squeeze_and_relieve(int parts) {
     cluster.world.run_for(1s);
     processor.set_cores(processor.used_s() / parts);
     const Slot squeezed = cluster.present();
-    cluster.world.run_for(6s);
+    double most_shed = 0;
+    for (int step = 0; step < 60; ++step) {
+      cluster.world.run_for(100ms);
+      most_shed = std::max(most_shed,
+                           cluster.with(Role::estimator)[0]->metric_value("meridian_estimator_shed_ratio"));
+    }
     int whole = 0, thin = 0, told = 0;
     for (Slot slot = squeezed + 100; slot < squeezed + 340; ++slot) {
       const auto& reason = cluster.watcher(0).first_records.at(slot).skip_reason;
       told += reason == "the estimators are overloaded";
       if (!reason) ++(cluster.audit.estimates.at({slot, 1}).absent.empty() ? whole : thin);
     }
-    fewest = {std::min(fewest.whole, whole), std::min(fewest.told, told)};
+    fewest = {std::min(fewest.whole, whole), std::min(fewest.told, told),
+              std::min(fewest.most_shed, most_shed)};
+    EXPECT_GE(10 * told, 9 * (240 - whole));
     EXPECT_EQ(thin, 0);
 
     processor.set_cores(64);
@@ -85,16 +93,16 @@ Squeezed squeeze_and_relieve(int parts) {
 }
 
 TEST(Overload, CostsWholeTimestampsAndEndsWithItsCause) {
-  EXPECT_GE(squeeze_and_relieve(5).whole, 60);
-  const Squeezed harder = squeeze_and_relieve(7);
-  EXPECT_GT(harder.told, 0);
-  EXPECT_GT(harder.whole, 0);
+  const Squeezed least = squeeze_and_relieve(5);
+  EXPECT_GE(least.whole, 60);
+  EXPECT_GT(least.told, 0);
 }
 
-TEST(Overload, DISABLED_IsNamedByTheSkipsThatItCauses) {
-  const int told = squeeze_and_relieve(5).told;
-  PROMISE();
-  EXPECT_GE(told, 60);
+TEST(Overload, IsNamedByTheSkipsThatItCauses) {
+  const Squeezed least = squeeze_and_relieve(7);
+  EXPECT_GE(least.told, 60);
+  EXPECT_GT(least.most_shed, 0);
+  EXPECT_GT(least.whole, 0);
 }
 
 TEST(Overload, DISABLED_StillLetsLateFramesMakeCorrections) {

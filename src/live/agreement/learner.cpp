@@ -136,6 +136,12 @@ class Learner::Impl {
   [[nodiscard]] bool majority_reachable() const {
     return std::ranges::count_if(replicas_, [&](const Replica& one) { return is_voting(one); }) >= majority;
   }
+  [[nodiscard]] bool most_are_strained() const {
+    const auto is_strained = [&](const Replica& one) {
+      return one.strained && watch_.since(one.heard_at) <= strained_silence_max;
+    };
+    return std::ranges::count_if(replicas_, is_strained) >= majority;
+  }
   [[nodiscard]] const GivenUp& given_up() const { return given_up_; }
 
  private:
@@ -165,11 +171,7 @@ class Learner::Impl {
 
   // While most replicas are strained, a value is most likely in a queue, to which a fetch would only add.
   [[nodiscard]] Duration wait_for_value(Duration usual) const {
-    const auto is_strained = [&](const Replica& one) {
-      return one.strained && watch_.since(one.heard_at) <= strained_silence_max;
-    };
-    return (std::ranges::count_if(replicas_, is_strained) >= majority ? strained_silence_max : usual) +
-           sending_time(value_bytes_);
+    return (most_are_strained() ? strained_silence_max : usual) + sending_time(value_bytes_);
   }
 
   // A value that comes after it was fetched had only been in a queue, which the fetch has lengthened.
@@ -364,6 +366,7 @@ void Learner::on_wake(Instant now) { impl_->on_wake(now); }
 void Learner::on_message(Instant now, node::Peer from, ByteView message) {
   impl_->on_message(now, from, message);
 }
+bool Learner::most_are_strained() const { return impl_->most_are_strained(); }
 const GivenUp& Learner::given_up() const { return impl_->given_up(); }
 bool Learner::majority_reachable(Instant /*now*/) const { return impl_->majority_reachable(); }
 

@@ -66,7 +66,7 @@ Instant Sequencer::advance(Instant now, bool majority_reachable) {
       break;
     } else if (decided) {
       release_first(now, std::move(record));
-    } else if (given_up_.includes(next_slot_)) {
+    } else if (given_up_.includes(next_slot_) || (majority_reachable && most_are_strained_)) {
       release_first(now, {nullptr, overloaded});
     } else {
       release_first(now, {nullptr, majority_reachable ? "no estimate was decided in time" : no_majority});

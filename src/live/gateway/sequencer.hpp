@@ -59,7 +59,10 @@ class Sequencer {
   void add_loss(Slot slot, std::uint32_t version);
   // For a first version that has been proposed. Null unless it can be read, and is one of the next few.
   PublicationPtr preview(const agreement::Decision& proposal);
-  void set_given_up(const agreement::GivenUp& given_up) { given_up_ = given_up; }
+  void set_load(const agreement::GivenUp& given_up, bool most_are_strained) {
+    given_up_ = given_up;
+    most_are_strained_ = most_are_strained;
+  }
   // Releases and skips what is due, and says when to call again.
   Instant advance(Instant now, bool majority_reachable);
 
@@ -116,6 +119,7 @@ class Sequencer {
   FindCatalogue find_catalogue_;
   Slot next_slot_;
   agreement::GivenUp given_up_{site_->settings.rate};
+  bool most_are_strained_ = false;
   Slot skips_in_a_row_ = 0;
   std::uint64_t next_correction_ = 0;
   std::uint64_t corrections_released_ = 0;

@@ -24,6 +24,13 @@
 namespace meridian::web {
 namespace {
 
+// Then it will never have an estimate. One that overloaded estimators have only missed may get a late one,
+// and no gateway skips such a timestamp this soon.
+bool was_given_up(const client::Skipped& skipped, Duration deadline) {
+  const Duration missed_after = std::min<Duration>(150ms, deadline / 2);
+  return skipped.reason == client::overloaded && wall_clock() < skipped.time + missed_after;
+}
+
 constexpr Duration sweep_interval = 2s;
 constexpr Duration resumed_within = 60s;  // What the gateways no longer hold comes as skips.
 constexpr std::size_t feeds_max = 64;
@@ -188,7 +195,7 @@ class Frontend final : public node::Frontend {
                                timeliness_.add(skipped);
                                if (!incident_log_) return;
                                incident_log_->note_missed();
-                               if (skipped.reason == client::overloaded)
+                               if (was_given_up(skipped, site_->settings.deadline))
                                  incident_log_->note_seen(skipped.time);
                              },
                          .on_local_restart = [this] { restart_.start_in(0ms); }});
