@@ -125,5 +125,85 @@ TEST_P(Disputes, EndOnlyOnceTheSensorIsMended) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Disputes, ::testing::Range(0, 60));
 
+// An honest signed channel that only a long loop tests, which no neighbourhood holds.
+class FarDispute : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    Slot frame = -600;
+    for (const grid::ChannelIndex channel : Layout(model_).signed_channels) {
+      remembered_ = {};
+      dispute(channel_ = channel);
+      if (!is_flagged(solve(frame++))) continue;
+      estimator_.emplace(model_, testing::steady);
+      return;
+    }
+    FAIL() << "no channel of this grid needs all of it";
+  }
+
+  void dispute(grid::ChannelIndex channel) {
+    remembered_.disputed.push_back(channel);
+    remembered_.on_trial.push_back(channel);
+    remembered_.contradicted_at.push_back(SlotRate{60}.time_of(testing::trial_start - 601));
+  }
+  State solve(Slot frame) {
+    readings_ = take_snapshot(world_, testing::trial_start + frame).readings;
+    for (grid::StationIndex station = 0; station < std::ssize(model_->stations) && is_alone_; ++station) {
+      if (station != model_->channels[channel_].station)
+        readings_.stations[station].unusable = Reason::no_frame;
+    }
+    return *estimator_->conclude(readings_, &remembered_);
+  }
+  [[nodiscard]] bool is_flagged(const State& state) const {
+    return std::ranges::any_of(state.findings, [&](const Finding& finding) {
+      const auto [first, last] = channels_of(*model_, finding);
+      return finding.reason == Reason::quarantined && first <= channel_ && channel_ < last;
+    });
+  }
+
+  grid::ModelPtr model_ = testing::trial_model(grid::generate_network(1500, 4), 4);
+  simulation::World world_{model_, {}, {.start = testing::trial_start}};
+  std::optional<StateEstimator> estimator_{std::in_place, model_, testing::steady};
+  Remembered remembered_;
+  Readings readings_{*model_};
+  grid::ChannelIndex channel_ = 0;
+  bool is_alone_ = false;
+};
+
+TEST_F(FarDispute, IsTriedAfterItsEstimateAndEndsAtTheNext) {
+  for (const Slot frame : {0, 5}) {
+    const State state = solve(frame);
+    EXPECT_EQ(is_flagged(state), frame == 0);
+    StateEstimator reader(model_, testing::steady);
+    testing::expect_same_but_for_moves(state, reader.recompute(readings_, state.findings));
+  }
+}
+
+TEST_F(FarDispute, IsTriedOnlyWhenAllAreDue) {
+  const auto other = std::ranges::find_if(model_->stations, [&](const grid::Station& station) {
+    return station.is_signed() && &station != &model_->stations[model_->channels[channel_].station];
+  });
+  dispute(other->first_channel);
+  remembered_.on_trial.pop_back();
+  for (const Slot frame : {0, 5, 10}) EXPECT_TRUE(is_flagged(solve(frame)));
+}
+
+TEST_F(FarDispute, OutlastsATrialThatWasBlunt) {
+  is_alone_ = true;
+  for (const Slot frame : {0, 5, 10}) EXPECT_TRUE(is_flagged(solve(frame)));
+}
+
+TEST_F(FarDispute, OutlastsAPassIfItIsContradictedAgain) {
+  solve(0);
+  remembered_.contradicted_at = {SlotRate{60}.time_of(testing::trial_start + 2)};
+  EXPECT_TRUE(is_flagged(solve(5)));
+}
+
+TEST_F(FarDispute, StandsAtTimestampsBeforeItsPass) {
+  solve(0);
+  is_alone_ = true;
+  EXPECT_TRUE(is_flagged(solve(-5)));
+  EXPECT_FALSE(is_flagged(solve(5)));
+}
+
 }  // namespace
 }  // namespace meridian::estimation

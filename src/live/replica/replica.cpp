@@ -73,6 +73,11 @@ class Estimator final : public node::Node {
         follower_(host, site_),
         peer_solvers_(host, member_),
         steps_(host),
+        lessons_([this](const Lessons::Told& told) {
+          for (agreement::Seat seat = 0; seat < agreement::replica_count; ++seat) {
+            if (seat != member_.peers().self()) host_.send(member_.seats().peer(seat), told);
+          }
+        }),
         // The solver's threads start on this one, and take its priority.
         setup_{
             host.make_worker("models", 1, node::Priority::live),
@@ -82,6 +87,7 @@ class Estimator final : public node::Node {
             settings_.model_error,
             recollection_,
             steps_,
+            lessons_,
             [this](Slot slot, const switching::Setting& setting) { return is_confirmed(slot, setting); },
             host.metric(node::MetricType::counter, "meridian_estimator_solves_total",
                         "Versions that this replica solved and checked, whether or not they were decided")},
@@ -132,6 +138,8 @@ class Estimator final : public node::Node {
       bases_.on_basis(member_.seats().require(from), decode<agreement::Basis>(message));
     } else if (kind_of(message) == PeerSolvers::Built::kind) {
       peer_solvers_.on_built(member_.seats().require(from), decode<PeerSolvers::Built>(message));
+    } else if (from.role == Role::estimator && kind_of(message) == Lessons::Told::kind) {
+      lessons_.on_told(decode<Lessons::Told>(message));
     } else if (saver_.on_message(now, from, message)) {
       return;
     } else if (from.role != Role::store || kind_of(message) == agreement::StoreWitnessed::kind) {
@@ -385,6 +393,7 @@ class Estimator final : public node::Node {
   switching::Follower follower_;
   PeerSolvers peer_solvers_;
   StepStore steps_;
+  Lessons lessons_;
   SolverLane::Setup setup_;
   Bases bases_;
   FirstVersions first_versions_;

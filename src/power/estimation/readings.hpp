@@ -84,8 +84,8 @@ struct Remembered {
   std::vector<Nearby> nearby;
   // Signed channels that other stations contradicted, and that no estimate has cleared since. In no order.
   std::vector<grid::ChannelIndex> disputed;
-  std::vector<grid::ChannelIndex>
-      on_trial;  // Those of them that are worth a test now. The rest stay in dispute.
+  std::vector<Instant> contradicted_at;       // As those: the last time for each.
+  std::vector<grid::ChannelIndex> on_trial;   // Those that are worth a test now. The rest stay in dispute.
   std::vector<grid::StationIndex> unvouched;  // Signed stations whose disputes the memory may lack.
 
   // Disputes change no solve. Under attack they differ with every estimate, which must not void a head start.

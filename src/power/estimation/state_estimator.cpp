@@ -105,6 +105,13 @@ State StateEstimator::estimate(const Readings& readings) {
   return *state;
 }
 
+Lesson StateEstimator::lesson() const { return parts_->check.lesson(); }
+
+void StateEstimator::hear(const Lesson& lesson) {
+  remember();
+  if (parts_->check.hear(lesson)) parts_->scheduler.forget_state();
+}
+
 LearntSteps StateEstimator::learnt_steps() {
   remember();
   return parts_->check.learnt();

@@ -5,6 +5,7 @@
 
 #include "base/team.hpp"
 #include "estimation/memory/learnt_steps.hpp"
+#include "estimation/memory/lesson.hpp"
 #include "estimation/pipeline/stages.hpp"
 #include "estimation/readings.hpp"
 #include "estimation/signed/signed_state.hpp"
@@ -62,6 +63,11 @@ class StateEstimator {
                        const std::stop_token& stop = {});
   // Needs only the signed stations' frames. One more thread may call it at any time.
   void solve_signed_ahead(const Readings& readings, const Remembered* shared = nullptr);
+
+  // For solvers of one model and structure that share the timestamps. The lesson is of the state that
+  // conclude() has just given. A solver should hear only those of timestamps before its next.
+  [[nodiscard]] Lesson lesson() const;
+  void hear(const Lesson& lesson);
 
   // So that a new solver needn't start from the case. It takes only steps that are well ahead of its own.
   LearntSteps learnt_steps();

@@ -71,7 +71,8 @@ struct SolverLane::Engine {
     return state;
   }
 
-  void catch_up(const StepStore& store, Instant time) {
+  void catch_up(const StepStore& store, std::span<const estimation::Lesson> lessons, Instant time) {
+    for (const estimation::Lesson& lesson : lessons) estimator.hear(lesson);
     if (const StepStore::Steps steps = store.newest()) estimator.adopt_steps(*steps, time);
   }
 
@@ -197,15 +198,16 @@ void SolverLane::solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& 
   ahead_input_ = input;
   change_over_to(input->setting->key());
   stop_ahead_ = {};
-  start_ahead(
-      worker_, *input->setting, ahead_,
-      [this, slot, input, remembered = recall_for(*input), stop = stop_ahead_.get_token()](Engine& engine) {
-        trace::mark(trace::Step::ahead_began, slot);
-        engine.catch_up(setup_.steps, input->readings.time);
-        const estimation::StatePtr state = engine.estimator.solve_ahead(input->readings, &remembered, stop);
-        if (!stop.stop_requested()) engine.pack({slot, 1}, label(), state, *input);
-        trace::mark(trace::Step::ahead_ended, slot);
-      });
+  start_ahead(worker_, *input->setting, ahead_,
+              [this, slot, input, remembered = recall_for(*input), lessons = lessons_for(*input),
+               stop = stop_ahead_.get_token()](Engine& engine) {
+                trace::mark(trace::Step::ahead_began, slot);
+                engine.catch_up(setup_.steps, lessons, input->readings.time);
+                const estimation::StatePtr state =
+                    engine.estimator.solve_ahead(input->readings, &remembered, stop);
+                if (!stop.stop_requested()) engine.pack({slot, 1}, label(), state, *input);
+                trace::mark(trace::Step::ahead_ended, slot);
+              });
 }
 
 void SolverLane::solve_signed_ahead(node::Worker& beside, Slot slot,
@@ -234,23 +236,26 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
     EnginePtr engine, former;
     agreement::Value value;
     estimation::StatePtr state;
+    estimation::Lesson lesson;
   };
   EnginePtr former =
       !is_ready_for(*input->setting) && last_used_.first == input->model->hash ? last_engine_ : nullptr;
   change_over_to(input->setting->key());
   last_input_ = input;
   EnginePtr engine = engines_[last_used_];
-  auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), std::move(former), {}, {}});
+  auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), std::move(former), {}, {}, {}});
   worker_.submit_with_epilogue(
       [this, job, key, stop = stop_solve_.get_token(), remembered = recall_for(*job->input),
+       lessons = lessons_for(*job->input),
        is_confirmed = setup_.is_confirmed(key.slot, *job->input->setting)] {
         const SlotInput& slot = *job->input;
         if (!job->engine) job->engine = std::make_shared<Engine>(*slot.setting, options());
         if (const EnginePtr before = std::move(job->former))
           job->engine->estimator.take_over_from(before->estimator);
-        job->engine->catch_up(setup_.steps, slot.readings.time);
+        job->engine->catch_up(setup_.steps, lessons, slot.readings.time);
         job->state = job->engine->conclude(key, slot.readings, remembered, stop);
         if (!job->state) return;
+        if (key.version == 1) job->lesson = job->engine->estimator.lesson();
         job->value = job->engine->pack(key, label(),
                                        is_confirmed ? job->state : with_unconfirmed_model(*job->state), slot);
         if (key.version == 1) trace::mark(trace::Step::packed, key.slot);
@@ -264,6 +269,7 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
           recollection_.on_solved(*job->input->model, job->input->readings.time, job->state->findings,
                                   job->input->readings.switched());
         on_solved_(now, key, job->value);
+        setup_.lessons.teach(job->input->setting->key(), std::move(job->lesson));
         setup_.steps.save_if_due();
       },
       [job, key, &steps = setup_.steps] {

@@ -7,6 +7,7 @@
 #include "node/node.hpp"
 #include "replica/gather/slot_readings.hpp"
 #include "replica/solve/head_start_record.hpp"
+#include "replica/solve/lessons.hpp"
 #include "replica/solve/recollection.hpp"
 #include "replica/solve/step_store.hpp"
 #include "wire/estimate_record.hpp"
@@ -26,6 +27,7 @@ class SolverLane {
     double model_error;
     Recollection& recollection;
     StepStore& steps;
+    Lessons& lessons;
     std::function<bool(Slot, const switching::Setting&)> is_confirmed;  // As the site's for that slot.
     node::Metric& checks;
   };
@@ -59,6 +61,9 @@ class SolverLane {
 
   estimation::Remembered recall_for(const SlotInput& input) {
     return recollection_.recall(*input.model, input.readings);
+  }
+  [[nodiscard]] std::vector<estimation::Lesson> lessons_for(const SlotInput& input) const {
+    return setup_.lessons.before(input.setting->key(), input.readings.time);
   }
   [[nodiscard]] wire::EstimateRecord label() const {
     return {.estimator = setup_.author, .epoch = setup_.epoch};

@@ -58,6 +58,11 @@ FullSolve::Retrial FullSolve::retry(ChannelIndex channel, Complex value_pu) cons
   return others <= telling_variance_ratio * own ? Retrial::passed : Retrial::untold;
 }
 
+bool FullSolve::may_be_held(const Selection& selection, RowIndex row) const {
+  return selection.standing(row) == Standing::excluded &&
+         !(layout_.is_channel(row) && layout_.meters[row].is_signed);
+}
+
 // A quarantined channel is tried at every timestamp, against the estimate that was made without it. What
 // becomes of a voltage goes for the rest of its station's too.
 Culprits FullSolve::convictions(std::span<const Complex> values_pu, const Selection& selection) const {
@@ -66,9 +71,7 @@ Culprits FullSolve::convictions(std::span<const Complex> values_pu, const Select
   found.fitting_rows = neighbour_test_.acquitted();
   found.bends = neighbour_test_.held_bends();
   selection.for_each_demoted([&](RowIndex row) {
-    if (selection.standing(row) != Standing::excluded ||
-        (layout_.is_channel(row) && layout_.meters[row].is_signed))
-      return;
+    if (!may_be_held(selection, row)) return;
     const Reason reason = selection.reason(row);
     if (reason == contradicts_neighbours || reason == contradicts_signed || reason == residual ||
         reason == clock_error || reason == model_mismatch || reason == impossible_injection)
@@ -87,6 +90,17 @@ Culprits FullSolve::convictions(std::span<const Complex> values_pu, const Select
   });
   spare_opponents(selection, found);
   return found;
+}
+
+Lesson FullSolve::lesson(Instant time, const Selection& selection) const {
+  Culprits found = convicted_;
+  selection.for_each_demoted([&](RowIndex row) {
+    if (may_be_held(selection, row) && is_taught(selection.reason(row))) found.rows.push_back(row);
+  });
+  spare_opponents(selection, found);
+  Lesson taught{time, {}, std::move(found.open_branches), std::move(found.doubtful_branches)};
+  for (const RowIndex row : found.rows) taught.rows.push_back({row, selection.reason(row)});
+  return taught;
 }
 
 // Where a signed channel is in dispute and the rest can't give its bus a value, the rows that went out with

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "estimation/full/fit.hpp"
+#include "estimation/memory/lesson.hpp"
 #include "estimation/screening/fringe.hpp"
 #include "estimation/signed/signed_solve.hpp"
 #include "estimation/signed/signed_state.hpp"
@@ -44,6 +45,8 @@ class FullSolve {
   [[nodiscard]] bool took_nothing_out() const { return nothing_taken_out_; }
   // After finish: what counts towards a quarantine, or towards its end.
   [[nodiscard]] Culprits convictions(std::span<const Complex> values_pu, const Selection& selection) const;
+  // Those of them that are worth telling other solvers.
+  [[nodiscard]] Lesson lesson(Instant time, const Selection& selection) const;
   // After begin, by bus: near a real event.
   [[nodiscard]] const Flags& disturbed() const { return neighbour_test_.disturbed(); }
   [[nodiscard]] int solves() const { return solves_; }
@@ -74,6 +77,7 @@ class FullSolve {
   void pull_back(BusIndex bus, const Selection& before, Selection& selection) const;
   enum class Retrial : std::uint8_t { passed, failed, untold };
   [[nodiscard]] Retrial retry(ChannelIndex channel, Complex value_pu) const;
+  [[nodiscard]] bool may_be_held(const Selection& selection, RowIndex row) const;
   void spare_opponents(const Selection& selection, Culprits& convicted) const;
   void convict_branches(const Selection& before, const Selection& after);
 

@@ -71,6 +71,7 @@ void DisputeMemory::recall(const grid::Model& model, Instant time, Remembered& r
     const grid::ChannelIndex channel = find_channel(model, name);
     if (channel < 0 || !model.stations[model.channels[channel].station].is_signed()) continue;
     remembered.disputed.push_back(channel);
+    remembered.contradicted_at.push_back(entry.last_seen);
     if (retries || time <= entry.last_seen + spreading_time + quick_interval_max)
       remembered.on_trial.push_back(channel);
   }

@@ -20,7 +20,7 @@ constexpr bool begins_dispute(Reason reason) {
 class DisputeMemory {
  public:
   void learn(const grid::Model& model, Instant time, std::span<const Finding> findings);
-  // Sets `disputed`, `on_trial` and `unvouched`.
+  // Sets `disputed`, `contradicted_at`, `on_trial` and `unvouched`.
   void recall(const grid::Model& model, Instant time, Remembered& remembered) const;
 
   // Those that nothing has ended yet.

@@ -61,6 +61,27 @@ void History::remember(Instant time, const Selection& judged, const Culprits& co
   keep_fringe(judged, rows_.held_at(time + 1us));
 }
 
+bool History::hear(const Lesson& lesson) {
+  bool holds_more = false;
+  for (const auto& [row, ground] : lesson.rows) {
+    if (row < 0 || row >= layout_.rows->size() || !is_taught(ground) ||
+        (layout_.is_channel(row) && layout_.meters[row].is_signed) ||
+        !rows_.hear_conviction(row, lesson.time))
+      continue;
+    grounds_[row] = ground;
+    holds_more = true;
+  }
+  const auto hear_of = [&](std::span<const BranchIndex> branches, Quarantine& quarantine) {
+    for (const BranchIndex branch : branches) {
+      if (branch >= 0 && branch < std::ssize(layout_.branches))
+        holds_more |= quarantine.hear_conviction(branch, lesson.time);
+    }
+  };
+  hear_of(lesson.open_branches, open_branches_);
+  hear_of(lesson.doubtful_branches, doubtful_branches_);
+  return holds_more;
+}
+
 void History::take_over_from(const History& other) {
   bends_ = other.bends_;
   latest_ = other.latest_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "estimation/memory/lesson.hpp"
 #include "estimation/memory/quarantine.hpp"
 #include "estimation/selection.hpp"
 
@@ -20,6 +21,8 @@ class History {
   // False for a correction, which may be judged by what is remembered but must not add to it.
   [[nodiscard]] bool is_new(Instant time) const { return time > latest_; }
   void remember(Instant time, const Selection& judged, const Culprits& convicted);
+  // Another solver's. It may come from outside, and be out of range. True if it puts anything in quarantine.
+  bool hear(const Lesson& lesson);
   void take_over_from(const History& other);
 
  private:

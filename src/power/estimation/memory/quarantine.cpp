@@ -6,8 +6,6 @@
 namespace meridian::estimation {
 namespace {
 
-constexpr int convictions_needed = 2;
-constexpr Duration conviction_memory = 250ms;
 constexpr Duration term_min = 1500ms;
 // Releases fall on shared instants, as a retrial costs a round however many are in it.
 constexpr Duration release_interval = 750ms;
@@ -21,29 +19,42 @@ Quarantine::Record& Quarantine::record_of(std::int32_t index) {
 
 void Quarantine::release_due(Instant now) {
   last_turn_ = std::exchange(turn_, now);
-  std::erase_if(held_, [&](std::int32_t index) { return record_of(index).release <= now; });
+  std::erase_if(held_, [&](std::int32_t index) {
+    Record& record = records_[index];
+    record.is_listed = record.release > now;
+    return !record.is_listed;
+  });
 }
 
 void Quarantine::convict(std::int32_t index, Instant now) {
-  Record& record = record_of(index);
-  if (record.last_conviction == now) return;
   // A solver's turns can be far apart: under overload, at a low rate of frames, or if it makes corrections.
-  const Instant lately = std::clamp(last_turn_, now - term_min, now - conviction_memory);
+  count_conviction(index, now, std::clamp(last_turn_, now - term_min, now - conviction_memory));
+}
+
+// One that is no newer than the last changes nothing, so it may be heard again.
+bool Quarantine::hear_conviction(std::int32_t index, Instant time) {
+  const Record& record = record_of(index);
+  return record.release <= time && record.last_conviction < time &&
+         count_conviction(index, time, time - conviction_memory);
+}
+
+// True if it is held, for having been convicted or held `lately` too.
+bool Quarantine::count_conviction(std::int32_t index, Instant time, Instant lately) {
+  Record& record = record_of(index);
+  if (record.last_conviction == time) return false;
   const bool again = std::max(record.last_conviction, record.release) >= lately;
-  record.convictions = again ? std::min(record.convictions + 1, convictions_needed) : 1;
-  record.last_conviction = now;
-  if (record.convictions < convictions_needed) return;
-  const Instant earliest = now + term_min;
-  if (record.release <= now) {
-    held_.push_back(index);
-    record.held_from = now;
-  }
+  record.last_conviction = std::max(record.last_conviction, time);
+  if (!again) return false;
+  if (!std::exchange(record.is_listed, true)) held_.push_back(index);
+  if (record.release <= time) record.held_from = time;
+  const Instant earliest = record.last_conviction + term_min;
   record.release = earliest + (release_interval - earliest.time_since_epoch() % release_interval);
+  return true;
 }
 
 void Quarantine::clear(std::int32_t index, Instant now) {
   Record& record = record_of(index);
-  if (now - record.last_conviction > conviction_memory) record.release = std::min(record.release, now);
+  if (record.last_conviction < now - conviction_memory) record.release = std::min(record.release, now);
 }
 
 std::vector<std::int32_t> Quarantine::held_at(Instant time) const {

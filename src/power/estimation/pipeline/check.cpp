@@ -189,7 +189,7 @@ void Check::flag_oddities() {
 void Check::flag_doubts() {
   flag_unread_last_words(layout_, remembered_.unread, full_solve_.solution(), signed_solve_.state(),
                          selection_);
-  open_disputes_.flag(remembered_, full_solve_.problem(), full_solve_.solution(), selection_);
+  open_disputes_.flag(time_, remembered_, full_solve_.problem(), full_solve_.solution(), selection_);
   flag_lone_suspects(layout_, intake_.values_pu(), full_solve_.solution(), selection_);
 }
 
@@ -355,6 +355,7 @@ bool Check::remember(const State& concluded) {
     if (task == 3) inferred_flows_.remember(time_);
     if (task == 3) fault_draws_.remember(time_);
   });
+  open_disputes_.remember(time_, remembered_, full_solve_.problem(), full_solve_.solution());
   return true;
 }
 

@@ -57,6 +57,8 @@ class Check {
 
   // Remember: the only stage that changes what later timestamps go by. False for a correction, which doesn't.
   bool remember(const State& concluded);
+  [[nodiscard]] Lesson lesson() const { return full_solve_.lesson(time_, tested_); }
+  bool hear(const Lesson& lesson) { return history_.hear(lesson); }
   // In place of all that it has remembered. The other has the same model.
   void take_over_from(const Check& other);
   // The part of that which is worth keeping for any solver. True if it has taken any.

@@ -37,10 +37,15 @@ std::shared_ptr<State> Scheduler::run(const Readings& readings, Remembered remem
 }
 
 // The full solve starts from the signed solve's verdicts. Those seldom change, so it starts at once from the
-// last ones, and again if they turn out different. Whichever of the two ends last goes on to the tests.
+// head start's or the last ones, and again if they turn out different. Whichever of the two ends last goes on
+// to the tests.
 void Scheduler::run_stages(const std::stop_token& stop) {
   state_.reset();
   is_anchored_ = is_enclosed_ = false;
+  if (const std::scoped_lock lock(ahead_mutex_); verdicts_ahead_) {
+    last_verdicts_ = *std::exchange(verdicts_ahead_, std::nullopt);
+    verdicts_are_steady_ = true;
+  }
   const bool together = verdicts_are_steady_ && team_.threads() > 1;
   // The signed solve takes longer than the full one, unless that has liars to take out first.
   const bool signed_is_urgent = check_.full_solve().took_nothing_out();
@@ -127,7 +132,10 @@ void Scheduler::anchor_ahead(const Readings& readings, Remembered remembered, co
     inputs_ahead_ = inputs;
     stop_ahead_ = stop;
   }
-  check_.signed_solve().run_ahead(inputs, stop.get_token());
+  const std::optional<SignedSolve::Verdicts>& verdicts =
+      check_.signed_solve().run_ahead(inputs, stop.get_token());
+  const std::scoped_lock ahead_lock(ahead_mutex_);
+  if (!signed_is_taken_) verdicts_ahead_ = verdicts;
 }
 
 State Scheduler::recompute(const Readings& readings, PositionsPtr positions,

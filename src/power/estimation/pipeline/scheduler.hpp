@@ -48,9 +48,10 @@ class Scheduler {
   std::mutex signed_mutex_;
   Intake early_intake_;
   const Selection untouched_;
-  std::mutex ahead_mutex_;  // Guards the next three.
+  std::mutex ahead_mutex_;  // Guards the next four.
   bool signed_is_taken_ = false;
   std::optional<SignedSolve::Inputs> inputs_ahead_;
+  std::optional<SignedSolve::Verdicts> verdicts_ahead_;
   std::stop_source stop_ahead_;
 
   SignedSolve::Inputs signed_inputs_;

@@ -360,8 +360,9 @@ const SignedSolve::Verdicts& SignedSolve::run(const Inputs& inputs) {
   return *verdicts_;
 }
 
-void SignedSolve::run_ahead(const Inputs& inputs, const std::stop_token& stop) {
-  if (verdicts_ && inputs == inputs_) return;
+const std::optional<SignedSolve::Verdicts>& SignedSolve::run_ahead(const Inputs& inputs,
+                                                                   const std::stop_token& stop) {
+  if (verdicts_ && inputs == inputs_) return verdicts_;
   verdicts_.reset();
   if (inputs.switched != inputs_.switched) {
     words_ = layout_.words.with(*layout_.model, inputs.switched);
@@ -378,13 +379,14 @@ void SignedSolve::run_ahead(const Inputs& inputs, const std::stop_token& stop) {
       selection->demote(row, Standing::missing, Reason::disconnected);
   }
   solve_and_test(stop);
-  if (stop.stop_requested()) return;
+  if (stop.stop_requested()) return verdicts_;
   Verdicts& verdicts = verdicts_.emplace();
   selection_.for_each_demoted([&](RowIndex row) {
     if (delivered.in_use(row))
       verdicts.rows.emplace_back(whole_rows_[row], selection_.standing(row), selection_.reason(row));
   });
   verdicts.branches = switched_branches();
+  return verdicts_;
 }
 
 std::vector<std::pair<BranchIndex, BranchState>> SignedSolve::switched_branches() const {
@@ -476,10 +478,17 @@ const SignedState& SignedSolve::undisputed(const Selection& all) {
   all.for_each_switched([&](BranchIndex branch) { compare(SignedPart::find(part_.branches, branch)); });
   if (disputed.empty()) return state_;
   if (disputed != disputed_rows_) {
-    undisputed_problem_ = problem_;
+    const bool is_first = disputed_rows_.empty();
+    if (is_first) undisputed_problem_ = problem_;
+    for (const RowIndex row : disputed_rows_) undisputed_problem_.variances[row] = problem_.variances[row];
     for (const RowIndex row : disputed) undisputed_problem_.variances[row] = solver::absent;
     disputed_rows_ = std::move(disputed);
-    publish(undisputed_solver_.solve(undisputed_problem_, solver::Want::buses_only), undisputed_state_);
+    // Rows only come and go, and the solver sees that for itself.
+    constexpr auto want = solver::Want::buses_only;
+    publish(is_first
+                ? undisputed_solver_.solve(undisputed_problem_, want)
+                : undisputed_solver_.solve_again(undisputed_problem_, Flags(problem_.variances.size()), want),
+            undisputed_state_);
   }
   mark_lapsed(all);
   return undisputed_state_;

@@ -55,8 +55,9 @@ class SignedSolve {
   // Solves and tests until the rows agree among themselves. If nothing has changed since the last call, it
   // only finds that out.
   const Verdicts& run(const Inputs& inputs);
-  // The same, but it gives up between two steps once `stop` is requested. Only run() may follow.
-  void run_ahead(const Inputs& inputs, const std::stop_token& stop);
+  // The same, but it gives up between two steps once `stop` is requested. It then returns nothing, and only
+  // run() may follow.
+  const std::optional<Verdicts>& run_ahead(const Inputs& inputs, const std::stop_token& stop);
   // After run: solves again, without tests, if `all` excludes further signed channels.
   void follow_exclusions(const Selection& all);
 

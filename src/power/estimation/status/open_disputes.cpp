@@ -67,12 +67,16 @@ OpenDisputes::OpenDisputes(const Layout& layout, double model_error, Team& team)
       team_(team),
       usual_solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
       whole_solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
-      neighbourhoods_(team.threads(), Neighbourhood(layout)) {
+      neighbourhoods_(team.threads(), Neighbourhood(layout)),
+      adjourned_selection_(layout) {
   std::vector<Complex> voltages_pu = layout.usual_voltages_pu;
   voltages_pu.resize(layout.bus_count, 1);
   for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel)
     usual_.values_pu[channel] = layout.rows->evaluate(channel, voltages_pu, usual_.branch_open);
+  usual_solution_ = &usual_solver_.solve(usual_);
 }
+
+OpenDisputes::~OpenDisputes() = default;
 
 // Stations that could bear each other out are also tried together.
 std::vector<OpenDisputes::Trial> OpenDisputes::trials_for(std::span<const ChannelIndex> disputed) const {
@@ -187,7 +191,6 @@ void OpenDisputes::try_all_nearby(std::vector<Trial>& trials, const Evidence& ev
     if (!trial.stations.empty()) batches.push_back(std::exchange(together, {}));
   }
   if (batches.empty()) return;
-  if (usual_solution_ == nullptr) usual_solution_ = &usual_solver_.solve(usual_);
   // From the end, where the groups are, which take longest.
   std::atomic<int> left = static_cast<int>(batches.size());
   team_.run(std::min(team_.threads(), left.load()), [&](int thread) {
@@ -225,7 +228,11 @@ FaultSize OpenDisputes::size_on_whole_grid(const Fault& fault, const solver::Pro
   return FaultSize::of(weight, weight - solver.covariance_along(pull), misfit);
 }
 
-void OpenDisputes::try_on_whole_grid(Trials trials, const Evidence& evidence) {
+void OpenDisputes::try_on_whole_grid(std::vector<Trial>& all, const Evidence& evidence) {
+  Trials trials;
+  for (Trial& trial : all) {
+    if (!Trial::is_decided(&trial)) trials.push_back(&trial);
+  }
   if (trials.empty()) return;
   solver::Problem rows = evidence.problem;
   evidence.selection.for_each_demoted([&](RowIndex row) { rows.variances[row] = solver::absent; });
@@ -251,13 +258,17 @@ void OpenDisputes::try_on_whole_grid(Trials trials, const Evidence& evidence) {
   }
 }
 
-void OpenDisputes::try_out(std::vector<Trial>& trials, const solver::Problem& problem,
-                           const solver::Solution& solution, const Selection& selection,
-                           bool may_solve_whole_grid) {
+OpenDisputes::Evidence OpenDisputes::evidence_of(const solver::Problem& problem,
+                                                 const solver::Solution& solution,
+                                                 const Selection& selection) const {
   Evidence evidence{problem, solution, selection, usual_.branch_open};
   solver::for_each_flag(usual_.branch_open, 1, [&](BranchIndex branch) {
     evidence.usually_open[branch] = problem.branch_open[branch];
   });
+  return evidence;
+}
+
+void OpenDisputes::set_sharpest_variances(std::vector<Trial>& trials, const solver::Problem& problem) const {
   for (Trial& trial : trials) {
     const ChannelIndex voltage = layout_.meters[trial.at_stake.front()].voltage;
     if (trial.stations.empty()) {
@@ -266,17 +277,11 @@ void OpenDisputes::try_out(std::vector<Trial>& trials, const solver::Problem& pr
       trial.sharpest_variance = sharpest_variance_factor * layout_.meters[voltage].variance_of(1);
     }
   }
-  try_all_nearby(trials, evidence);
-  if (!may_solve_whole_grid) return;
-  Trials open;
-  for (Trial& trial : trials) {
-    if (!Trial::is_decided(&trial)) open.push_back(&trial);
-  }
-  try_on_whole_grid(open, evidence);
 }
 
-void OpenDisputes::flag(const Remembered& remembered, const solver::Problem& problem,
+void OpenDisputes::flag(Instant time, const Remembered& remembered, const solver::Problem& problem,
                         const solver::Solution& solution, Selection& selection) {
+  adjourned_.clear();
   // An open branch's current shows only that, and its finding keeps the dispute for later.
   const auto is_believed = [&](ChannelIndex channel) {
     const Meter& meter = layout_.meters[channel];
@@ -284,7 +289,11 @@ void OpenDisputes::flag(const Remembered& remembered, const solver::Problem& pro
            !(meter.is_current() && selection.branch(meter.branch) == BranchState::open);
   };
   std::vector<ChannelIndex> disputed;
-  std::ranges::copy_if(remembered.disputed, std::back_inserter(disputed), is_believed);
+  for (std::size_t at = 0; at < remembered.disputed.size(); ++at) {
+    const Acquittal wanted{remembered.disputed[at], remembered.contradicted_at.at(at)};
+    const bool is_acquitted = time > latest_ && std::ranges::count(acquittals_, wanted) > 0;
+    if (!is_acquitted && is_believed(wanted.channel)) disputed.push_back(wanted.channel);
+  }
   const bool tries = std::ranges::any_of(remembered.on_trial, is_believed);
   std::vector<Trial> trials = tries ? trials_for(disputed) : std::vector<Trial>();
   for (const ChannelIndex channel : tries ? std::vector<ChannelIndex>() : disputed)
@@ -296,10 +305,20 @@ void OpenDisputes::flag(const Remembered& remembered, const solver::Problem& pro
     }
   }
   if (trials.empty()) return;
-  // Under attack some dispute is always new. One that needs the whole grid must not cost every estimate two
+  const Evidence evidence = evidence_of(problem, solution, selection);
+  set_sharpest_variances(trials, problem);
+  try_all_nearby(trials, evidence);
+  // Under attack some dispute is always new. One that needs the whole grid must not cost every timestamp two
   // more solves, so it stays open until all are due.
   const bool all_are_due = remembered.on_trial.size() == remembered.disputed.size();
-  try_out(trials, problem, solution, selection, all_are_due || !remembered.unvouched.empty());
+  // Just after a start, most signed stations would be flagged otherwise. And an old timestamp isn't
+  // remembered.
+  if (!remembered.unvouched.empty() || (all_are_due && time <= latest_)) {
+    try_on_whole_grid(trials, evidence);
+  } else if (all_are_due && std::ranges::count(trials, Trial::Outcome::open, &Trial::outcome) > 0) {
+    adjourned_ = trials;
+    adjourned_selection_ = selection;
+  }
   for (const Trial& trial : trials) {
     if (trial.outcome == Trial::Outcome::passed) continue;
     std::vector<ChannelIndex> channels = trial.at_stake;
@@ -308,6 +327,27 @@ void OpenDisputes::flag(const Remembered& remembered, const solver::Problem& pro
       if (is_believed(channel)) channels.push_back(channel);
     }
     for (const ChannelIndex channel : channels) selection.demote(channel, Standing::flagged, trial.reason);
+  }
+}
+
+// A channel that passes would have been believed at this timestamp, which would have ended its dispute. So to
+// believe it at a later one claims no more, unless it has been contradicted since.
+void OpenDisputes::remember(Instant time, const Remembered& remembered, const solver::Problem& problem,
+                            const solver::Solution& solution) {
+  acquittals_.clear();
+  latest_ = time;
+  std::vector<Trial> trials = std::exchange(adjourned_, {});
+  if (trials.empty()) return;
+  try_on_whole_grid(trials, evidence_of(problem, solution, adjourned_selection_));
+  std::map<ChannelIndex, bool> passed;
+  for (const Trial& trial : trials) {
+    for (const ChannelIndex channel : trial.at_stake)
+      passed.try_emplace(channel, true).first->second &= trial.outcome == Trial::Outcome::passed;
+  }
+  for (std::size_t at = 0; at < remembered.disputed.size(); ++at) {
+    const ChannelIndex channel = remembered.disputed[at];
+    if (passed[channel] && remembered.contradicted_at[at] < time)
+      acquittals_.push_back({channel, remembered.contradicted_at[at]});
   }
 }
 
