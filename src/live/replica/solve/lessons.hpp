@@ -13,7 +13,7 @@ namespace meridian::estimator {
 class Lessons {
  public:
   struct Told {
-    static constexpr std::uint8_t kind = 0xA8;
+    static constexpr std::uint8_t kind = 0x7F;
     Digest model{}, layout{};
     estimation::Lesson lesson;
     MERIDIAN_FIELDS(model, layout, lesson)
