@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <map>
+#include <set>
 
 #include "estimation/full/weights.hpp"
 #include "estimation/limits.hpp"
@@ -20,6 +21,9 @@ constexpr double lucky_sigmas = 3.5;
 
 // A neighbourhood stands for the whole grid if its test has no more than this times that one's variance.
 constexpr double nearby_variance_factor = 1.25;
+// Each is twice the last. Nearly all trials need only the first, and one that two don't settle seldom stops
+// short of the whole grid.
+constexpr int neighbourhoods_max = 2;
 
 bool is_cleared(const FaultSize& size, double usual_variance) {
   if (size.variance <= equal_variance_factor * usual_variance)
@@ -155,7 +159,8 @@ void OpenDisputes::confirm_yardsticks(Trials& trials, Neighbourhood& nearby) con
 
 // For the trials of one station, or the one of a group. Leaves open those that need too much of the grid.
 void OpenDisputes::try_nearby(Trials trials, const Evidence& evidence, Neighbourhood& nearby) const {
-  for (bool fits = nearby.begin(trials.back()->stations); fits; fits = nearby.grow()) {
+  for (int count = 0; count < neighbourhoods_max; ++count) {
+    if (!(count == 0 ? nearby.begin(trials.back()->stations) : nearby.grow())) return;
     std::vector<Neighbourhood::Reading> readings(nearby.rows().size());
     std::ranges::transform(nearby.rows(), readings.begin(), [&](RowIndex row) -> Neighbourhood::Reading {
       if (!evidence.is_witness(row, layout_)) return {};
@@ -182,21 +187,42 @@ void OpenDisputes::try_nearby(Trials trials, const Evidence& evidence, Neighbour
   }
 }
 
-// A station's own trial follows those of its channels. The unvouched stations come last, and are too many.
-void OpenDisputes::try_all_nearby(std::vector<Trial>& trials, const Evidence& evidence) {
-  std::vector<Trials> batches;
-  Trials together;
-  for (Trial& trial : trials) {
-    together.push_back(&trial);
-    if (!trial.stations.empty()) batches.push_back(std::exchange(together, {}));
-  }
-  if (batches.empty()) return;
-  // From the end, where the groups are, which take longest.
+void OpenDisputes::try_batches(std::vector<Trials> batches, const Evidence& evidence) {
   std::atomic<int> left = static_cast<int>(batches.size());
   team_.run(std::min(team_.threads(), left.load()), [&](int thread) {
     for (int batch = --left; batch >= 0; batch = --left)
       try_nearby(std::move(batches[batch]), evidence, neighbourhoods_[thread]);
   });
+}
+
+// One failure keeps a channel in dispute, so a trial with nothing else at stake is needless.
+void OpenDisputes::drop_needless(std::vector<Trial>& trials) {
+  std::set<ChannelIndex> lost;
+  for (const Trial& trial : trials) {
+    if (trial.outcome == Trial::Outcome::failed) lost.insert(trial.at_stake.begin(), trial.at_stake.end());
+  }
+  for (Trial& trial : trials) {
+    if (trial.reason == Reason::quarantined &&
+        std::ranges::all_of(trial.at_stake, [&](ChannelIndex channel) { return lost.contains(channel); }))
+      trial.outcome = Trial::Outcome::failed;
+  }
+}
+
+// A station's own trial follows those of its channels. Then come the groups, which take longest. The
+// unvouched stations come last, and are too many.
+void OpenDisputes::try_all_nearby(std::vector<Trial>& trials, const Evidence& evidence) {
+  std::vector<Trials> stations, groups;
+  Trials together;
+  for (Trial& trial : trials) {
+    together.push_back(&trial);
+    if (!trial.stations.empty())
+      (trial.stations.size() == 1 ? stations : groups).push_back(std::exchange(together, {}));
+  }
+  try_batches(std::move(stations), evidence);
+  drop_needless(trials);
+  std::erase_if(groups, [](const Trials& group) { return Trial::is_decided(group.front()); });
+  try_batches(std::move(groups), evidence);
+  drop_needless(trials);
 }
 
 // An error e·h in the readings has the weight P = hᴴWh − gᴴCg, where g = HᴴWh and C is the state's

@@ -42,6 +42,8 @@ class OpenDisputes {
   [[nodiscard]] std::vector<Trial> trials_for(std::span<const ChannelIndex> disputed) const;
   void set_sharpest_variances(std::vector<Trial>& trials, const solver::Problem& problem) const;
   void try_all_nearby(std::vector<Trial>& trials, const Evidence& evidence);
+  static void drop_needless(std::vector<Trial>& trials);
+  void try_batches(std::vector<Trials> batches, const Evidence& evidence);
   void try_nearby(Trials trials, const Evidence& evidence, Neighbourhood& nearby) const;
   [[nodiscard]] std::vector<Neighbourhood::Reading> heard_in(const Neighbourhood& nearby,
                                                              const Evidence& evidence) const;
