@@ -7,6 +7,9 @@
 namespace meridian::estimator {
 namespace {
 
+// A node hands messages of most other kinds to its keeper of the site, which would drop the link.
+static_assert(Lessons::Told::kind >= 0x60 && Lessons::Told::kind <= 0x7F);
+
 TEST(Lessons, ReachTheSolversOfTheSameLayoutAtTheNextTimestamps) {
   Lessons hearer([](const Lessons::Told&) { FAIL() << "it passes nothing on"; });
   int messages = 0;

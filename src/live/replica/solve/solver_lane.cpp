@@ -11,7 +11,7 @@ namespace {
 
 bool have_same_stations(const estimation::Readings& one, const estimation::Readings& other) {
   constexpr auto why_unusable = &estimation::StationReading::unusable;
-  return one.time == other.time &&
+  return one.time == other.time && one.rivals.size() == other.rivals.size() &&
          std::ranges::equal(one.stations, other.stations, {}, why_unusable, why_unusable);
 }
 
@@ -44,8 +44,10 @@ struct SolverLane::Engine {
         wire::restate_for_model(*input.model, *arrangement, restated.emplace(*state));
     }
     const estimation::State& published = restated ? *restated : *state;
-    packed.record = std::make_shared<const Bytes>(encoder.encode(
-        std::move(label), published, estimator.team(), [&] { return frequencies.of(input, published); }));
+    packed.record =
+        std::make_shared<const Bytes>(encoder.encode(std::move(label), published, estimator.team(), [&] {
+          return frequencies.of(input, published, estimator.team());
+        }));
     packed.digest = sha256(*packed.record);
     packed_state = std::move(state);
     packed_key = key;
@@ -196,10 +198,11 @@ void SolverLane::start_ahead(node::Worker& worker, const switching::Setting& set
 void SolverLane::solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& input) {
   if (ahead_ || !is_ready_for(*input->setting)) return;
   ahead_input_ = input;
+  ahead_remembered_ = recall_for(*input);
   change_over_to(input->setting->key());
   stop_ahead_ = {};
   start_ahead(worker_, *input->setting, ahead_,
-              [this, slot, input, remembered = recall_for(*input), lessons = lessons_for(*input),
+              [this, slot, input, remembered = ahead_remembered_, lessons = lessons_for(*input),
                stop = stop_ahead_.get_token()](Engine& engine) {
                 trace::mark(trace::Step::ahead_began, slot);
                 engine.catch_up(setup_.steps, lessons, input->readings.time);
@@ -227,10 +230,14 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
   stop_solve_ = {};
   const auto guess = std::exchange(ahead_input_, nullptr);
   using enum HeadStartRecord::Outcome;
-  const bool stands = guess && have_same_stations(guess->readings, input->readings);
+  estimation::Remembered recalled = recall_for(*input);
+  const bool stands = guess && have_same_stations(guess->readings, input->readings) &&
+                      recalled.solves_like(ahead_remembered_);
   const bool hinders = guess && !stands && ahead_;
   if (hinders) stop_ahead_.request_stop();
   record_.note(stands ? stood : hinders ? hindered : none);
+  // A head start has heard its own, and a later one would only void it.
+  std::vector<estimation::Lesson> news = stands ? std::vector<estimation::Lesson>() : lessons_for(*input);
   struct Job {
     std::shared_ptr<const SlotInput> input;
     EnginePtr engine, former;
@@ -245,9 +252,8 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
   EnginePtr engine = engines_[last_used_];
   auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), std::move(former), {}, {}, {}});
   worker_.submit_with_epilogue(
-      [this, job, key, stop = stop_solve_.get_token(), remembered = recall_for(*job->input),
-       lessons = lessons_for(*job->input),
-       is_confirmed = setup_.is_confirmed(key.slot, *job->input->setting)] {
+      [this, job, key, stop = stop_solve_.get_token(), remembered = std::move(recalled),
+       lessons = std::move(news), is_confirmed = setup_.is_confirmed(key.slot, *job->input->setting)] {
         const SlotInput& slot = *job->input;
         if (!job->engine) job->engine = std::make_shared<Engine>(*slot.setting, options());
         if (const EnginePtr before = std::move(job->former))
