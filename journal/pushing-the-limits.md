@@ -1,0 +1,48 @@
+# Pushing the main job to its limits
+
+## The problem
+
+Every figure so far was of one workload: frames of about 115 bytes, 60 a second, on a generated grid with lab links. Fixes to a design are often lost when it changes, so we wanted the hard cases before we chose what to redesign next.
+
+## The runs
+
+Each row is one run of each commit, in turn, on one 32-core AMD EPYC virtual machine with no IFMA. Storms lasted 25 s, with seeds from 70 up. The first commit is before any work on speed. The second, 4e1f5a15, has the first few changes: signatures in AVX2 lanes, the solvers' priority, fewer writes to subscribers, and a check with fewer serial parts.
+
+Each cell has the median and p99.9 of usable state age in ms, and then the timestamps that were skipped or unusable. A star marks a run whose host kept the processors waiting for over 30 s.
+
+| Workload | 8cb8684b | 4e1f5a15 |
+|---|---|---|
+| The storm | 74; infinite; 17* | 55; 131; 0* |
+| On 24 cores | 65; infinite; 2 | 45; 72; 0 |
+| An estimator is killed | 57; infinite; 10 | 46; 101; 0 |
+| 120 frames a second at 5,500 buses | 45; infinite; 20 | 37; 47; 0 |
+| Field links, with W = 80 ms | 125; 197; 0 | 101; 115; 0 |
+| ACTIVSg10k | 52; infinite; 4 | 43; 71; 0 |
+| Calm, while 1,000 subscribers reconnect | 44; 149; 0, and served in 3.3 s | 39; 52; 0, and served in 2.6 s |
+| Calm, on half the cores | 38% usable, and one unusable | **4% usable, and 119 unusable** |
+| The storm with three-phase frames | | **Never ready*** |
+| Calm, with plain three-phase devices | | **88; infinite; 257 of 1,200** |
+
+## What they showed
+
+**A gain on a machine with room was a loss on one without.** With solvers above concentrators, a shortage of cores starved the frames, and acknowledgements took 11 s. Only the drill showed that, and no test did. [Where the time goes](where-the-time-goes.md) has the cure.
+
+**Wide frames are the hard case.** `init --three-phase` gives each channel its three phases and three sequences, so that a frame has about 430 bytes. We had guessed that the cost was by the frame, and that width would matter little. A second try of that storm, on a quiet Xeon with its files in memory, did become ready, and then skipped 324 of 600 timestamps.
+
+| That run | Cores | Mbit/s in | Out | With narrow frames, at 8cb8684b |
+|---|---|---|---|---|
+| Concentrators | 5.5 | 1,743 | 8,578 | 3.7; 514; 1,500 |
+| Estimators | 6.3 | 5,446 | 233 | 8.4; 1,129; 581 |
+| Stores | 5.8 | 3,597 | 423 | 1.9; 698; 71 |
+
+The stations send 660 Mbit/s on each path. Three copies and two readers need five times that, or 3,300 Mbit/s. The concentrators sent 2.6 times as much, because each path sends everything, and takeovers then add readers. At 1,100 buses, sealing took 52% of the stores' time and reading segments back 9%. The concentrators' profile was flat, with nothing over 5%.
+
+## What stands in the way
+
+None of these is built.
+
+- An estimator needs 8 bytes of a channel's 48. A concentrator could cut an unsigned frame down to the phasors that the model uses, since it is trusted with such a frame's content anyway. That would take the estimators' bytes to those of narrow frames, but for the tenth that are signed.
+- The second path could offer a store only a frame's hash, and send the bytes on request.
+- Each of three stores seals the same window by itself. One could seal it and pass it on.
+
+The last two halve the stores' bytes and cut their sealing to a third, by our count.
