@@ -20,6 +20,15 @@ using Words = std::uint64_t __attribute__((vector_size(32)));
 // 2^bits * 65/64.
 template <int Size>
 struct Fields {
+  Fields() = default;
+  Fields(const Fields&) = default;
+  // GCC's own would be a string instruction, which takes as long as a product.
+  MERIDIAN_AVX2 Fields& operator=(const Fields& other) {  // NOLINT(*-self-assignment, cert-oop54-cpp)
+#pragma GCC unroll 10
+    for (int i = 0; i < 10; ++i) limb[i] = other.limb[i];
+    return *this;
+  }
+
   Words limb[10];
 };
 
@@ -48,9 +57,9 @@ MERIDIAN_AVX2 Words times(Words a, Words b) { return Words(_mm256_mul_epu32(__m2
 
 // Seven copies of it in a row would not fit the processor's cache of decoded instructions.
 [[gnu::noinline]] MERIDIAN_AVX2 Fields<1> multiply(const Words* a, const Words* b) {
-  Words wrapped[10]{};  // 2^255 is 19.
-#pragma GCC unroll 9
-  for (int j = 1; j < 10; ++j) wrapped[j] = times(b[j], Words{} + 19);
+  Words wrapped[10];  // 2^255 is 19. To clear it first would take half as long as all the rest.
+#pragma GCC unroll 10
+  for (int j = 0; j < 10; ++j) wrapped[j] = times(b[j], Words{} + 19);
   Words sum[10]{};
 #pragma GCC unroll 10
   for (int i = 0; i < 10; ++i) {
@@ -71,7 +80,10 @@ MERIDIAN_AVX2 Words times(Words a, Words b) { return Words(_mm256_mul_epu32(__m2
     sum[i] &= mask_of(i);
     sum[(i + 1) % 10] += i == 9 ? (carry << 4) + carry + carry + carry : carry;
   }
-  return {{sum[0], sum[1], sum[2], sum[3], sum[4], sum[5], sum[6], sum[7], sum[8], sum[9]}};
+  Fields<1> product;
+#pragma GCC unroll 10
+  for (int k = 0; k < 10; ++k) product.limb[k] = sum[k];
+  return product;
 }
 
 template <int A, int B>
@@ -130,7 +142,11 @@ struct Lanes {
     return halves;
   }
 
-  MERIDIAN_AVX2 static Number small(std::uint64_t number) { return {{Words{} + number}}; }
+  MERIDIAN_AVX2 static Number small(std::uint64_t number) {
+    Number numbers{};
+    numbers.limb[0] += number;
+    return numbers;
+  }
 
   MERIDIAN_AVX2 static Field in_lane(const Number& numbers, int lane) {
     Field field;
