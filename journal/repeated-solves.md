@@ -94,7 +94,7 @@ sweep down changes nothing that matters, and could be skipped within a tolerance
 
 A low-rank update has the first of those faults too, and still reads the whole factor and all rows for each changed row.
 
-One grid of the sixteen needs the step of refinement in most of its full solves, at 1.4 ms each on one thread. We
-didn't trace which buses ask for it.
+One grid of 34 needed the step of refinement in most of its full solves, at 1.4 ms each on one thread. The storm's gaps
+left two of its buses a variance of 60 pu². We left that.
 
 So what is left to gain is in the number of solves, which the rules for blame and quarantine decide.
