@@ -10,6 +10,7 @@
 #include "agreement/stopwatch.hpp"
 #include "agreement/tally.hpp"
 #include "agreement/timing.hpp"
+#include "net/loop.hpp"
 
 namespace meridian::agreement {
 namespace {
@@ -57,8 +58,26 @@ class Learner::Impl {
   }
 
   void on_link_up(Instant now, node::Peer peer) {
-    if (const std::optional<Seat> seat = seats_.find(peer)) unlinked_.reset(*seat);
+    if (const std::optional<Seat> seat = seats_.find(peer)) {
+      unlinked_.reset(*seat);
+      if (!wants_corrections_) host_.send(peer, WantCorrections{false});
+    }
     on_wake(now);
+  }
+
+  void want_corrections(Instant now, bool wanted) {
+    if (std::exchange(wants_corrections_, wanted) == wanted) return;
+    watch_.advance(now);
+    for (Seat seat = 0; seat < replica_count; ++seat) host_.send(seats_.peer(seat), WantCorrections{wanted});
+    for (const auto& [key, heard_at] : std::exchange(passed_over_, {})) {
+      const auto found = instances_.find(key);
+      if (found != instances_.end() && found->second.delivered) continue;
+      if (found != instances_.end() && key.slot >= floor_ && watch_.since(heard_at) < value_retention) {
+        await_value(key, found->second, 0ms);
+      } else if (on_loss_) {
+        on_loss_(watch_.clock(), key.slot, key.version);
+      }
+    }
   }
 
   void on_wake(Instant now) {
@@ -136,6 +155,12 @@ class Learner::Impl {
   [[nodiscard]] bool majority_reachable() const {
     return std::ranges::count_if(replicas_, [&](const Replica& one) { return is_voting(one); }) >= majority;
   }
+  [[nodiscard]] bool most_are_strained() const {
+    const auto is_strained = [&](const Replica& one) {
+      return one.strained && watch_.since(one.heard_at) <= strained_silence_max;
+    };
+    return std::ranges::count_if(replicas_, is_strained) >= majority;
+  }
   [[nodiscard]] const GivenUp& given_up() const { return given_up_; }
 
  private:
@@ -165,11 +190,7 @@ class Learner::Impl {
 
   // While most replicas are strained, a value is most likely in a queue, to which a fetch would only add.
   [[nodiscard]] Duration wait_for_value(Duration usual) const {
-    const auto is_strained = [&](const Replica& one) {
-      return one.strained && watch_.since(one.heard_at) <= strained_silence_max;
-    };
-    return (std::ranges::count_if(replicas_, is_strained) >= majority ? strained_silence_max : usual) +
-           sending_time(value_bytes_);
+    return (most_are_strained() ? strained_silence_max : usual) + sending_time(value_bytes_);
   }
 
   // A value that comes after it was fetched had only been in a queue, which the fetch has lengthened.
@@ -225,6 +246,7 @@ class Learner::Impl {
   void forget_old() {
     if (watch_.since(forgot_at_) < floor_trial) return;
     forgot_at_ = watch_.steady();
+    passed_over_.erase(passed_over_.begin(), passed_over_.lower_bound({floor_ - window_, 0}));
     instances_.erase(instances_.begin(), instances_.lower_bound({std::exchange(lowest_floor_, floor_), 0}));
   }
 
@@ -236,6 +258,7 @@ class Learner::Impl {
     floor_ = lowest_floor_ = last_blind_ = 0;
     std::erase_if(instances_, [](const auto& entry) { return !entry.second.delivered; });
     lacking_.clear();
+    passed_over_.clear();
   }
 
   void report_if_lost(Key key) const {
@@ -278,29 +301,41 @@ class Learner::Impl {
       lacking_.erase(key);
       released_.add(key, {decision.digest, record});
       on_decision_(watch_.clock(), decision);
-    } else if (lacking_.insert(key).second) {
-      holding_.emplace_back(watch_.steady(), key);
-      instance.ask_at =
-          watch_.steady() + wait_for_value(is_beside_groups_ ? allowance_ : overtaking_allowance);
-      watch_.wake_at(instance.ask_at);
+    } else if (key.version > 1 && !wants_corrections_) {
+      passed_over_.try_emplace(key, watch_.steady());
+    } else {
+      await_value(key, instance, wait_for_value(is_beside_groups_ ? allowance_ : overtaking_allowance));
     }
+  }
+
+  void await_value(Key key, Instance& instance, Duration before_asking) {
+    if (!lacking_.insert(key).second) return;
+    holding_.emplace_back(watch_.steady(), key);
+    instance.ask_at = watch_.steady() + before_asking;
+    watch_.wake_at(instance.ask_at);
   }
 
   // A backlog is asked for in one message, and the next only once that is answered or overdue.
   void fetch_lacking() {
     std::array<FetchSeveral, replica_count> asks;
+    if (lacking_.empty()) return;
+    // A gateway that is behind reads votes before values, which then wait in its own sockets.
+    const net::Loop* loop = host_.loop();
+    const Duration read_through =
+        watch_.steady() - (loop != nullptr ? net::steady_clock() - loop->read_through() : 0us);
     bool awaits_newer = false;
     for (const Key key : std::views::reverse(lacking_) | std::views::take(fetches_max)) {
       Instance& instance = instances_.at(key);
       const bool is_old = key.slot < floor_ + window_ - deadline_;
-      const bool is_due = instance.ask_at <= watch_.steady();
+      const bool is_due = instance.ask_at <= read_through;
       if (is_due && awaits_newer && instance.asked < 0) break;
       if (is_due) {
         instance.ask_at = watch_.steady() + wait_for_value(is_beside_groups_ ? allowance_ : fetch_retry);
         // Two at once, since any one of them may be a replica that can't hear us. But a backlog, as
-        // after a pause, isn't fetched twice over.
+        // after a pause, isn't fetched twice over. Nor is it, at first, for a link that has every cell.
         instance.is_of_backlog = is_old || lacking_.size() > replica_count;
-        for (int step = 0, left = instance.is_of_backlog ? 1 : 2; step < replica_count && left > 0; ++step) {
+        const bool is_single = instance.is_of_backlog || (is_beside_groups_ && instance.asked < 0);
+        for (int step = 0, left = is_single ? 1 : 2; step < replica_count && left > 0; ++step) {
           instance.asked = (instance.asked + 1) % replica_count;
           if (!instance.holders[instance.asked] || unlinked_[instance.asked]) continue;
           asks[instance.asked].fetches.push_back({key, *instance.tally.decision()});
@@ -345,7 +380,9 @@ class Learner::Impl {
   std::optional<Duration> untold_since_;  // A replica's span has ended, and is still to be compared.
   Slot last_blind_ = 0;
   std::map<Key, Instance> instances_;
-  std::set<Key> lacking_;                         // Decided, with no value yet.
+  bool wants_corrections_ = true;
+  std::map<Key, Duration> passed_over_;  // Corrections that were decided while none was wanted, and when.
+  std::set<Key> lacking_;                // Decided, with no value yet.
   std::deque<std::pair<Duration, Key>> holding_;  // When each began to hold a value, or to lack one.
   std::deque<std::pair<Duration, Key>> bygones_;  // And when each was heard of.
 };
@@ -364,6 +401,8 @@ void Learner::on_wake(Instant now) { impl_->on_wake(now); }
 void Learner::on_message(Instant now, node::Peer from, ByteView message) {
   impl_->on_message(now, from, message);
 }
+void Learner::want_corrections(Instant now, bool wanted) { impl_->want_corrections(now, wanted); }
+bool Learner::most_are_strained() const { return impl_->most_are_strained(); }
 const GivenUp& Learner::given_up() const { return impl_->given_up(); }
 bool Learner::majority_reachable(Instant /*now*/) const { return impl_->majority_reachable(); }
 

@@ -73,7 +73,8 @@ struct SolverLane::Engine {
     return state;
   }
 
-  void catch_up(const StepStore& store, Instant time) {
+  void catch_up(const StepStore& store, std::span<const estimation::Lesson> lessons, Instant time) {
+    for (const estimation::Lesson& lesson : lessons) estimator.hear(lesson);
     if (const StepStore::Steps steps = store.newest()) estimator.adopt_steps(*steps, time);
   }
 
@@ -200,15 +201,16 @@ void SolverLane::solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& 
   ahead_remembered_ = recall_for(*input);
   change_over_to(input->setting->key());
   stop_ahead_ = {};
-  start_ahead(
-      worker_, *input->setting, ahead_,
-      [this, slot, input, remembered = ahead_remembered_, stop = stop_ahead_.get_token()](Engine& engine) {
-        trace::mark(trace::Step::ahead_began, slot);
-        engine.catch_up(setup_.steps, input->readings.time);
-        const estimation::StatePtr state = engine.estimator.solve_ahead(input->readings, &remembered, stop);
-        if (!stop.stop_requested()) engine.pack({slot, 1}, label(), state, *input);
-        trace::mark(trace::Step::ahead_ended, slot);
-      });
+  start_ahead(worker_, *input->setting, ahead_,
+              [this, slot, input, remembered = ahead_remembered_, lessons = lessons_for(*input),
+               stop = stop_ahead_.get_token()](Engine& engine) {
+                trace::mark(trace::Step::ahead_began, slot);
+                engine.catch_up(setup_.steps, lessons, input->readings.time);
+                const estimation::StatePtr state =
+                    engine.estimator.solve_ahead(input->readings, &remembered, stop);
+                if (!stop.stop_requested()) engine.pack({slot, 1}, label(), state, *input);
+                trace::mark(trace::Step::ahead_ended, slot);
+              });
 }
 
 void SolverLane::solve_signed_ahead(node::Worker& beside, Slot slot,
@@ -234,28 +236,32 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
   const bool hinders = guess && !stands && ahead_;
   if (hinders) stop_ahead_.request_stop();
   record_.note(stands ? stood : hinders ? hindered : none);
+  // A head start has heard its own, and a later one would only void it.
+  std::vector<estimation::Lesson> news = stands ? std::vector<estimation::Lesson>() : lessons_for(*input);
   struct Job {
     std::shared_ptr<const SlotInput> input;
     EnginePtr engine, former;
     agreement::Value value;
     estimation::StatePtr state;
+    estimation::Lesson lesson;
   };
   EnginePtr former =
       !is_ready_for(*input->setting) && last_used_.first == input->model->hash ? last_engine_ : nullptr;
   change_over_to(input->setting->key());
   last_input_ = input;
   EnginePtr engine = engines_[last_used_];
-  auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), std::move(former), {}, {}});
+  auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), std::move(former), {}, {}, {}});
   worker_.submit_with_epilogue(
       [this, job, key, stop = stop_solve_.get_token(), remembered = std::move(recalled),
-       is_confirmed = setup_.is_confirmed(key.slot, *job->input->setting)] {
+       lessons = std::move(news), is_confirmed = setup_.is_confirmed(key.slot, *job->input->setting)] {
         const SlotInput& slot = *job->input;
         if (!job->engine) job->engine = std::make_shared<Engine>(*slot.setting, options());
         if (const EnginePtr before = std::move(job->former))
           job->engine->estimator.take_over_from(before->estimator);
-        job->engine->catch_up(setup_.steps, slot.readings.time);
+        job->engine->catch_up(setup_.steps, lessons, slot.readings.time);
         job->state = job->engine->conclude(key, slot.readings, remembered, stop);
         if (!job->state) return;
+        if (key.version == 1) job->lesson = job->engine->estimator.lesson();
         job->value = job->engine->pack(key, label(),
                                        is_confirmed ? job->state : with_unconfirmed_model(*job->state), slot);
         if (key.version == 1) trace::mark(trace::Step::packed, key.slot);
@@ -269,6 +275,7 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
           recollection_.on_solved(*job->input->model, job->input->readings.time, job->state->findings,
                                   job->input->readings.switched());
         on_solved_(now, key, job->value);
+        setup_.lessons.teach(job->input->setting->key(), std::move(job->lesson));
         setup_.steps.save_if_due();
       },
       [job, key, &steps = setup_.steps] {
