@@ -9,6 +9,7 @@ from lab import built
 
 BUSES = 1500
 WARM_UP_CHECKS = 8  # Those before the first that checks_bench scores.
+OBSERVABILITY_PER_BUS = 400  # Deciding it afresh for each question takes 900 in the storm.
 COUNTED = ["estimation::StateEstimator::conclude(*)", "estimation::StateEstimator::remember()",
            "wire::EstimateEncoder::encode(*> const&) const"]
 
@@ -27,3 +28,8 @@ def test_a_check_stays_within_its_budget(tmp_path, case, budget_per_bus):
     per_bus = int(re.search(r"^totals: (\d+)", counts.read_text(), re.MULTILINE)[1]) / checks / BUSES
     assert per_bus <= budget_per_bus, f"callgrind_annotate {counts} says where they go"
     assert per_bus > budget_per_bus * 0.6, "lower the budget, or see that COUNTED still names the whole check"
+    functions = subprocess.run(
+        ["callgrind_annotate", "--inclusive=yes", "--auto=no", "--threshold=100", counts],
+        check=True, capture_output=True, text=True).stdout
+    observing = re.search(r"^ *([\d,]+) .*solver::Observability::analyse\(", functions, re.MULTILINE)[1]
+    assert int(observing.replace(",", "")) / checks / BUSES <= OBSERVABILITY_PER_BUS
