@@ -118,10 +118,18 @@ enum class Standing : std::int8_t {
   waited_long,
   unconfirmed,
   presumed,
+  // No verdict, but a store's note that the item's concentrator has filed this frame under an earlier slot.
+  // Releases before 0.6 pass it over as the worst verdict.
+  filed_earlier,
 };
 
 constexpr bool disputes(Standing standing) {
   return standing == Standing::early || standing == Standing::far_behind || standing == Standing::unconfirmed;
+}
+
+// Nothing shows that the frame was made in its slot.
+constexpr bool leaves_its_place_open(Standing standing) {
+  return disputes(standing) || standing >= Standing::presumed;
 }
 
 constexpr Standing standing_of(std::uint16_t code) {

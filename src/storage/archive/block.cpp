@@ -69,9 +69,14 @@ void Block::keep_best_standings(std::span<const NodeId> distrusted) {
     return wire::disputes(entry.standing) && is_distrusted(entry);
   };
   std::size_t kept = 0;
+  bool is_placed = false;  // By any verdict on the last content.
   for (std::size_t index = 0; index < size(); ++index) {
     const Entry& entry = entries_[index];
-    if (kept == 0 || compare_contents((*this)[kept - 1], (*this)[index]) != 0) {
+    const bool is_first = kept == 0 || compare_contents((*this)[kept - 1], (*this)[index]) != 0;
+    is_placed = (is_placed && !is_first) || !wire::leaves_its_place_open(entry.standing);
+    if (entry.standing == filed_earlier) {
+      if (!is_first && !is_placed && !is_distrusted(entry)) --kept;
+    } else if (is_first) {
       entries_[kept++] = entry;
     } else if (Entry& best = entries_[kept - 1]; is_void(best)) {
       best = entry;

@@ -540,7 +540,8 @@ ArchiveReader::OnFetched ArchiveReader::decoding_for(OnBlocks visit) const {
     for_each_index(blocks.size(), threads, [&](std::size_t index, int /*thread*/) {
       blocks[index] = std::exchange(fetched[index], {}).decode(site.get());
     });
-    visit(blocks);
+    std::erase_if(blocks, [](const Block& block) { return block.size() == 0; });
+    if (!blocks.empty()) visit(blocks);
   };
 }
 

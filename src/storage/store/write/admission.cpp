@@ -42,11 +42,15 @@ std::uint32_t route_key(NodeId concentrator, StationId station) {
   return std::uint32_t{concentrator} << 16 | station;
 }
 
+bool is_sent_by(const archive::Item& item, NodeId concentrator) {
+  return item.via == concentrator && item.standing != wire::Standing::filed_earlier;
+}
+
 std::size_t versions_from(const archive::Block& block, NodeId concentrator, Slot slot) {
   std::size_t count = 0;
   for (std::size_t index = block.lower_bound(slot); index < block.size() && block.slot_at(index) == slot;
        ++index) {
-    count += block[index].via == concentrator ? 1 : 0;
+    count += is_sent_by(block[index], concentrator) ? 1 : 0;
   }
   return count;
 }
@@ -58,7 +62,7 @@ std::size_t versions_under(frames::Doubt doubt, const archive::Block& block, Nod
        ++index) {
     const archive::Configuration* its = block.find_configuration(block[index].tag);
     const bool is_alike = its == nullptr || frames::doubt_in(*its->bytes) == doubt;
-    count += block[index].via == concentrator && is_alike ? 1 : 0;
+    count += is_sent_by(block[index], concentrator) && is_alike ? 1 : 0;
   }
   return count;
 }
@@ -80,7 +84,7 @@ bool has_filled(const archive::Block& block, NodeId concentrator, frames::Doubt 
   std::set<wire::ConfigTag> tags;
   for (std::size_t index = 0; index < block.size(); ++index) {
     const archive::Item item = block[index];
-    if (item.via != concentrator) continue;
+    if (!is_sent_by(item, concentrator)) continue;
     bytes += item.body.size() + item.proof.size();
     tags.insert(item.tag);
   }

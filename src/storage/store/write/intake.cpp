@@ -39,6 +39,25 @@ node::Metric& frame_counter(node::Host& host, std::string_view outcome) {
                      fmt::format(R"(outcome="{}")", outcome));
 }
 
+bool may_have_other_places(const wire::FrameRecord& record) {
+  return wire::leaves_its_place_open(wire::standing_of(record.delay_ms)) &&
+         !frames::is_sighting(record.frame);
+}
+
+// The block's item with that content whose standing is best, if it has any.
+std::optional<archive::Item> copy_in(const archive::Block& block, archive::Item item) {
+  const std::optional<wire::Standing> best = block.best_standing(item);
+  for (std::size_t index = block.lower_bound(item.slot); best; ++index) {
+    const archive::Item held = block[index];
+    if (held.standing != *best || !std::ranges::equal(held.body, item.body)) continue;
+    item.via = held.via;
+    item.delay_ms = held.delay_ms;
+    item.standing = *best;
+    return item;
+  }
+  return std::nullopt;
+}
+
 // By its concentrator's word. Backfill is as old as its stamp says.
 bool came_live(const wire::FrameRecord& record) {
   constexpr std::uint16_t delay_max_ms = 10'000;
@@ -60,6 +79,7 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, SegmentStore& segmen
       loader_(host.make_worker("backfill", 1, node::Priority::normal)),
       audits_(host, segment_store, std::move(sign)),
       admission_(site, host.random()),
+      moved_(host, loader_, site->settings.rate),
       former_routes_(host, std::bind_front(&Admission::set_former_routes, &admission_)),
       frames_new_(frame_counter(host, "new")),
       frames_duplicate_(frame_counter(host, "duplicate")),
@@ -167,9 +187,9 @@ void Intake::take_frames(Instant now, node::Peer from, const archive::Parcel& pa
           ? wire::unpack_records(parcel.items, wire::Tags::left_out, frame_parcel_bytes_max, unpacked_)
           : parcel.items;
   parse_frames(now, concentrator, parcel, items, frames_);
-  if (meets_unsynced_memory(frames_)) return answer_now(from, parcel.id, Answer::busy);
+  if (meets_unsynced_memory(now, frames_)) return answer_now(from, parcel.id, Answer::busy);
   warm_up(frames_);
-  if (std::ranges::none_of(frames_, [&](const Frame& frame) { return needs_sealed_block(now, frame); })) {
+  if (!needs_sealed_blocks(now, frames_)) {
     archive::Holding holding = admit(now, from, parcel.id, frames_);
     if (parcel.content == archive::Content::packed_frames && std::ranges::count(holding.had, 1) > 0)
       next_commit_[from].holdings.push_back(std::move(holding));
@@ -206,7 +226,8 @@ void Intake::parse_frames(Instant now, NodeId concentrator, const archive::Parce
   }
   for (Frame& frame : frames) {
     if (frame.configuration == nullptr || !frame.configuration->bytes ||
-        frame.configuration->tag != frame.record.config) {
+        frame.configuration->tag != frame.record.config ||
+        (!moved_.is_loaded() && may_have_other_places(frame.record))) {
       frame.outcome = Outcome::try_later;
       continue;
     }
@@ -247,31 +268,57 @@ void Intake::warm_up(std::span<const Frame> frames) {
   }
 }
 
-bool Intake::meets_unsynced_memory(std::span<const Frame> frames) const {
+std::vector<Slot> Intake::other_places_of(Instant now, const wire::FrameRecord& record) const {
+  if (!may_have_other_places(record) || record.slot < admission_.upgraded_from()) return {};
+  std::vector<Slot> places = moved_.other_places_of(record);
+  std::erase_if(places, [&](Slot slot) {
+    return slot < admission_.upgraded_from() || admission_.check_time(now, slot) != Outcome::saved ||
+           keeper_.is_too_old(archive::window_of(slot));
+  });
+  return places;
+}
+
+bool Intake::meets_unsynced_memory(Instant now, std::span<const Frame> frames) const {
+  const auto is_restoring = [&](Slot slot) { return keeper_.is_restoring(slot); };
   return std::ranges::any_of(frames, [&](const Frame& frame) {
-    return frame.outcome == Outcome::saved && keeper_.is_restoring(frame.record.slot);
+    return frame.outcome == Outcome::saved &&
+           (is_restoring(frame.record.slot) ||
+            std::ranges::any_of(other_places_of(now, frame.record), is_restoring));
   });
 }
 
-bool Intake::needs_sealed_block(Instant now, const Frame& frame) const {
-  const BlockKey key = key_of(frame.record);
-  return frame.outcome == Outcome::saved && !open_.is_live(now, key.window) && open_.find(key) == nullptr;
+std::vector<BlockKey> Intake::sealed_blocks_for(Instant now, const Frame& frame) const {
+  std::vector<BlockKey> keys;
+  if (frame.outcome != Outcome::saved) return keys;
+  const auto add_if_sealed = [&](BlockKey key) {
+    if (!open_.is_live(now, key.window) && open_.find(key) == nullptr) keys.push_back(key);
+  };
+  add_if_sealed(key_of(frame.record));
+  for (const Slot slot : other_places_of(now, frame.record))
+    add_if_sealed({archive::window_of(slot), frame.record.station});
+  return keys;
+}
+
+bool Intake::needs_sealed_blocks(Instant now, std::span<const Frame> frames) const {
+  return std::ranges::any_of(frames,
+                             [&](const Frame& frame) { return !sealed_blocks_for(now, frame).empty(); });
 }
 
 std::set<BlockKey> Intake::pay_for_blocks(Instant now, LateParcel& late, std::set<BlockKey>& in_job) {
   std::set<BlockKey> keys;
   std::set<Window> windows;
   for (Frame& frame : late.frames) {
-    const BlockKey key = key_of(frame.record);
-    if (in_job.contains(key) || !needs_sealed_block(now, frame)) continue;
     Admission::Route* route = admission_.find_route(static_cast<NodeId>(late.from.id), frame.record.station);
-    const bool fits = windows.size() < loaded_windows_max || windows.contains(key.window);
-    frame.outcome =
-        route != nullptr && fits ? admission_.charge_for_opening(now, *route, key) : Outcome::try_later;
-    if (frame.outcome != Outcome::saved) continue;
-    keys.insert(key);
-    in_job.insert(key);
-    windows.insert(key.window);
+    for (const BlockKey key : sealed_blocks_for(now, frame)) {
+      if (in_job.contains(key)) continue;
+      const bool fits = windows.size() < loaded_windows_max || windows.contains(key.window);
+      frame.outcome =
+          route != nullptr && fits ? admission_.charge_for_opening(now, *route, key) : Outcome::try_later;
+      if (frame.outcome != Outcome::saved) break;
+      keys.insert(key);
+      in_job.insert(key);
+      windows.insert(key.window);
+    }
   }
   return keys;
 }
@@ -316,12 +363,11 @@ void Intake::load_for_next_late(Instant now) {
 void Intake::finish_late(Instant now, LateParcel& late, std::vector<archive::Block>* blocks) {
   if (blocks == nullptr || keeper_.why_not_accepting())
     return answer_now(late.from, late.id, Answer::unavailable);
-  if (!open_.has_room_for_late() || meets_unsynced_memory(late.frames))
+  if (!open_.has_room_for_late() || meets_unsynced_memory(now, late.frames))
     return answer_now(late.from, late.id, Answer::busy);
   for (archive::Block& block : *blocks) open_.keep(now, std::move(block));
   // Not loaded, or sealed meanwhile. The sender offers the whole parcel again.
-  if (std::ranges::any_of(late.frames, [&](const Frame& frame) { return needs_sealed_block(now, frame); }))
-    return answer_now(late.from, late.id, Answer::busy);
+  if (needs_sealed_blocks(now, late.frames)) return answer_now(late.from, late.id, Answer::busy);
   admit(now, late.from, late.id, late.frames);
 }
 
@@ -350,6 +396,8 @@ archive::Holding Intake::admit(Instant now, node::Peer from, std::uint64_t id, s
                     ? admission_.check_new_frame(now, *route, record, *configuration, block, live)
                     : Outcome::try_later;
       if (outcome == Outcome::saved) insert(now, key_of(record).stream, item, configuration);
+      if (outcome == Outcome::saved && may_have_other_places(record))
+        mark_later_copies(now, frames[index], item);
       if (outcome == Outcome::saved && came_live(record)) keeper_.clock().on_live_frame(record.slot);
       if (!has_taken_timely_frame_ && outcome == Outcome::saved && item.standing == wire::Standing::prompt)
         has_taken_timely_frame_ =
@@ -364,6 +412,25 @@ archive::Holding Intake::admit(Instant now, node::Peer from, std::uint64_t id, s
   // Even a parcel of duplicates waits for a commit: their first copies may not be synced yet.
   next_commit_[from].written.answers.push_back(std::move(answer));
   return holding;
+}
+
+// Two writes of three stores each share a store, which sees both copies. Its mark then spreads as any item
+// does. It is always the later place that gets it, so no order of arrival can hide both.
+void Intake::mark_later_copies(Instant now, const Frame& frame, const archive::Item& item) {
+  const Stream stream = frame.record.station;
+  moved_.note(frame.record);
+  for (const Slot slot : other_places_of(now, frame.record)) {
+    const archive::Block* block = open_.find({archive::window_of(slot), stream});
+    archive::Item wanted = item;
+    wanted.slot = slot;
+    const std::optional<archive::Item> other = block != nullptr ? copy_in(*block, wanted) : std::nullopt;
+    if (!other) continue;
+    archive::Item mark = slot > item.slot ? *other : item;
+    mark.via = slot > item.slot ? item.via : other->via;
+    mark.standing = wire::Standing::filed_earlier;
+    if (!open_.find({archive::window_of(mark.slot), stream})->contains(mark))
+      insert(now, stream, mark, frame.configuration);
+  }
 }
 
 void Intake::insert(Instant now, Stream stream, const archive::Item& item,

@@ -5,6 +5,7 @@
 #include "store/keeper.hpp"
 #include "store/write/admission.hpp"
 #include "store/write/frame_audits.hpp"
+#include "store/write/moved_frames.hpp"
 
 namespace meridian::store {
 
@@ -58,8 +59,12 @@ class Intake {
   void take_estimate(Instant now, node::Peer from, const archive::Parcel& parcel);
   void parse_frames(Instant now, NodeId concentrator, const archive::Parcel& parcel, ByteView items,
                     std::vector<Frame>& frames);
-  [[nodiscard]] bool meets_unsynced_memory(std::span<const Frame> frames) const;
-  [[nodiscard]] bool needs_sealed_block(Instant now, const Frame& frame) const;
+  [[nodiscard]] std::vector<Slot> other_places_of(Instant now, const wire::FrameRecord& record) const;
+  [[nodiscard]] bool meets_unsynced_memory(Instant now, std::span<const Frame> frames) const;
+  // Those that it must be compared with, and that aren't in memory.
+  [[nodiscard]] std::vector<BlockKey> sealed_blocks_for(Instant now, const Frame& frame) const;
+  [[nodiscard]] bool needs_sealed_blocks(Instant now, std::span<const Frame> frames) const;
+  void mark_later_copies(Instant now, const Frame& frame, const archive::Item& item);
   void warm_up_blocks() const;  // Those in `warming_`.
   void warm_up(std::span<const Frame> frames);
   archive::Holding admit(Instant now, node::Peer from, std::uint64_t id, std::span<Frame> frames);
@@ -82,6 +87,7 @@ class Intake {
   node::Worker& loader_;
   FrameAudits audits_;
   Admission admission_;
+  MovedFrames moved_;
   bool has_taken_timely_frame_ = false;
   FormerRouteReader former_routes_;
 

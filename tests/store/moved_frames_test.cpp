@@ -1,0 +1,113 @@
+// One frame that concentrators file in two places, as its stamp was out of reach for one of them.
+
+#include "store/rig.hpp"
+
+namespace meridian::testing {
+namespace {
+
+using Places = std::map<Bytes, std::set<Slot>>;  // By frame.
+
+void file_under(Rig& rig, int path, SampleFrame frame, Slot slot, std::uint16_t code) {
+  frame.slot = slot;
+  frame.delay_ms = code;
+  const archive::Ticket ticket = rig.offer(path, frame, archive::Urgency::backfill);
+  ASSERT_TRUE(rig.wait_until([&] { return rig.offered[ticket].outcome.has_value(); }, 20s));
+  ASSERT_EQ(rig.offered[ticket].outcome, Outcome::saved);
+}
+
+Places places_in(Rig& rig) {
+  Places places;
+  rig.reader().read_frames({0, rig.slot_now() + 1}, {}, [&](std::span<const archive::Block> blocks) {
+    for (const archive::Block& block : blocks) {
+      EXPECT_GT(block.size(), 0U);
+      for (std::size_t index = 0; index < block.size(); ++index)
+        places[{block[index].body.begin(), block[index].body.end()}].insert(block.slot_at(index));
+    }
+  });
+  return places;
+}
+
+void ban_the_first_path(Rig& rig) {
+  const auto site = std::make_shared<site::Site>(*rig.site);
+  std::ranges::find(site->nodes, rig.concentrators[0]->self(), &site::NodeSpec::id)->banned = true;
+  rig.site = site;
+}
+
+// The copies come in either order, by either path, and to other stores or to restarted ones.
+TEST(MovedFrames, AreReadOnceAtTheEarliestOfTheirPlaces) {
+  constexpr std::array later_codes{wire::code_of_presumed_time, wire::delay_of_unconfirmed_time,
+                                   wire::code_of_early_stamp, wire::delay_of_moved_frame};
+  for (std::uint64_t seed = 0; seed < seed_count(12); ++seed) {
+    SCOPED_TRACE(seed);
+    Rig rig(seed);
+    world::Random& random = rig.world.random();
+    const Slot second = rig.site->settings.rate.per_second;
+    struct Copy {
+      SampleFrame frame;
+      Slot slot;
+      std::uint16_t code;
+    };
+    std::vector<Copy> resent;
+    Places expected;
+    for (StationId id = 1; id <= later_codes.size(); ++id) {
+      const Slot lead = second * static_cast<Slot>(62 + random.below(10));
+      const Slot born = rig.slot_now() - lead - 10;
+      const std::uint16_t code = later_codes.at((id + seed) % later_codes.size());
+      for (Slot slot = born; slot < born + 3; ++slot) {
+        const SampleFrame frame = rig.station(id).frame(slot + lead);
+        Copy first{frame, slot, wire::delay_of_moved_frame};
+        Copy then{frame, code == wire::delay_of_moved_frame ? slot + 20 * second : frame.slot, code};
+        if (random.chance(0.3)) std::swap(first, then);
+        file_under(rig, 0, frame, first.slot, first.code);
+        resent.push_back(then);
+        expected[frame.frame] = {slot};
+      }
+    }
+    rig.world.run_for(random.between(1s, 30s));
+    if (seed % 3 != 0) {
+      for (SimulatedHost* store : rig.stores) store->cut_power();
+      for (SimulatedHost* store : rig.stores) store->start();
+      ASSERT_TRUE(rig.wait_for("three_copies"));
+    }
+    const std::size_t away = random.below(rig.stores.size() - 1);
+    const auto absent = std::span(rig.stores).subspan(away, seed % 2 * 2);
+    for (SimulatedHost* store : absent) store->kill();
+    for (const Copy& copy : resent) file_under(rig, seed % 4 == 0 ? 0 : 1, copy.frame, copy.slot, copy.code);
+    EXPECT_TRUE(places_in(rig) == expected);
+
+    for (SimulatedHost* store : absent) store->start();
+    rig.world.run_for(30s);
+    ASSERT_TRUE(rig.wait_for("three_copies"));
+    for (SimulatedHost* store : std::span(rig.stores).first(2)) Rig::destroy(store);
+    EXPECT_TRUE(places_in(rig) == expected);
+  }
+}
+
+// The clock was set back, so the stamps come again. A path may bring only two versions for a slot.
+TEST(MovedFrames, HideNoOtherFrameWithTheirStamp) {
+  Rig rig;
+  const Slot stamped = rig.slot_now(), born = stamped - 70 * Slot{rig.site->settings.rate.per_second};
+  const SampleFrame ahead = rig.station(3).frame(stamped), right = rig.station(3).frame(stamped, 0.1);
+  file_under(rig, 0, ahead, born, wire::delay_of_moved_frame);
+  file_under(rig, 0, ahead, stamped, wire::code_of_presumed_time);
+  file_under(rig, 0, right, stamped, wire::code_of_presumed_time);
+  EXPECT_TRUE(places_in(rig) == (Places{{ahead.frame, {born}}, {right.frame, {stamped}}}));
+}
+
+TEST(MovedFrames, OfALiarHideNoFrameThatWasReadLiveAndNoneOnceItIsBanned) {
+  Rig rig;
+  const Slot stamped = rig.slot_now(), lead = 70 * Slot{rig.site->settings.rate.per_second};
+  const SampleFrame live = rig.station(3).frame(stamped), resent = rig.station(3).frame(stamped - 1);
+  for (const SampleFrame& frame : {live, resent}) {
+    file_under(rig, 0, frame, frame.slot - lead, wire::delay_of_moved_frame);
+    file_under(rig, 1, frame, frame.slot, wire::code_of_presumed_time);
+  }
+  file_under(rig, 1, live, live.slot, live.delay_ms);
+  EXPECT_TRUE(places_in(rig)[live.frame].contains(live.slot));
+  EXPECT_FALSE(places_in(rig)[resent.frame].contains(resent.slot));
+  ban_the_first_path(rig);
+  EXPECT_TRUE(places_in(rig)[resent.frame].contains(resent.slot));
+}
+
+}  // namespace
+}  // namespace meridian::testing
