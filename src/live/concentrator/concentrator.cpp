@@ -132,6 +132,8 @@ class Concentrator final : public node::Node {
       witness_.on_answer(static_cast<NodeId>(from.id), decode<wire::StoreAudited>(message));
     } else if (from.role == Role::store && kind_of(message) == wire::StandInWaits::kind) {
       if (devices_) devices_->note_waiting_stand_ins(decode<wire::StandInWaits>(message));
+    } else if (from.role == Role::store && kind_of(message) == wire::NewestOnly::kind) {
+      if (devices_) devices_->note_newest_only(decode<wire::NewestOnly>(message));
     } else if (from.role == Role::store) {
       intake_.replicator().on_message(now, from, message);
     }
@@ -493,11 +495,11 @@ class Concentrator final : public node::Node {
                                     feed_.replicas_reached(now) > 0, is_dismissed_,
                                     intake_.saver().is_spool_full()};
     devices_->tick(now, reach);
-    const std::optional<wire::StandInWaits> word = devices_->take_word_for_stores(reach);
-    if (!word) return;
-    for (const site::NodeSpec& node : site_->nodes) {
-      if (node.role == Role::store) host_.send({Role::store, node.id}, *word);
-    }
+    const auto tell_stores = [this](const auto& word) {
+      for (const NodeId store : site_->nodes_with(Role::store)) host_.send({Role::store, store}, word);
+    };
+    if (const auto word = devices_->take_word_for_stores(reach)) tell_stores(*word);
+    std::ranges::for_each(devices_->take_words_for_stand_ins(), tell_stores);
   }
 
   void report_losses() {

@@ -16,4 +16,14 @@ struct StandInWaits {
   MERIDIAN_FIELDS(stations)
 };
 
+// The sender reads these stations from devices that serve only their newest client, so another's call would
+// end its connection. A store passes it on, with the sender in the place of the concentrator that it is for.
+struct NewestOnly {
+  static constexpr std::uint8_t kind = 0x7A;
+  static constexpr Duration interval = 1s;
+  NodeId concentrator = 0;
+  std::vector<StationId> stations;  // In increasing order.
+  MERIDIAN_FIELDS(concentrator, stations)
+};
+
 }  // namespace meridian::wire

@@ -115,6 +115,9 @@ class Store final : public node::Node {
         if (from.role == Role::concentrator)
           return stand_ins_.on_message(from, decode<wire::StandInWaits>(message));
         break;
+      case wire::NewestOnly::kind:
+        if (from.role == Role::concentrator) return pass_on(host_, from, decode<wire::NewestOnly>(message));
+        break;
       case archive::NewRound::kind:
         if (Writers::includes(from)) return writers_.on_round(from, decode<archive::NewRound>(message).round);
         break;

@@ -29,6 +29,23 @@ def test_a_device_that_takes_one_client_keeps_its_connection(lab, reader):
     assert connection in meter._clients
 
 
+@pytest.mark.parametrize("reader", ["concentrator-1", "concentrator-2"])
+def test_a_device_that_has_been_seen_to_serve_only_its_newest_client_keeps_its_connection(lab, reader):
+    site = lab.wired(apart=[1], paths=1, rate=60).begin()
+    if reader == "concentrator-2":
+        site.run("drain", "concentrator-1")
+    await_only_reader(site, reader)
+    meter = site.meters[1]
+    meter.clients_max, meter.serves_newest = 1, True
+    site.run("restart", reader)  # Nothing shows what kind of device it is until a stand-in dials.
+    for _ in range(2):
+        await_only_reader(site, reader)
+        site.let_be_saved(2, 1)
+        [connection] = meter._clients
+        promise_no_loss_at_a_restart(site, reader)
+        assert connection in meter._clients
+
+
 def test_devices_that_push_to_one_port_of_one_concentrator_lose_no_frame(lab):
     site = lab.wired(pushing=[1], rate=60)
     for station in 2, 3:

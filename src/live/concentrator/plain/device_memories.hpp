@@ -25,11 +25,10 @@ class DeviceMemories {
   void tick();
   // Nothing more is noted, and `finish` will save what the readers know now. They may go meanwhile.
   void close();
-  void finish();  // It blocks.
+  void finish();                        // It blocks.
+  void run(std::function<void()> job);  // On the thread that writes these files.
 
  private:
-  void run(std::function<void()> job);
-
   struct Memory {
     const devices::DeviceReader* reader = nullptr;
     std::shared_ptr<agent::SessionFile> file;  // Jobs share it.

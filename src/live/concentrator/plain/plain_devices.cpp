@@ -44,7 +44,8 @@ PlainDevices::PlainDevices(node::Host& host, const Surroundings& surroundings, O
       on_frame_(std::move(on_frame)),
       is_heard_(std::move(is_heard)),
       second_copies_(network_, on_frame_, std::move(has_room)),
-      memories_(host, surroundings) {
+      memories_(host, surroundings),
+      newest_only_(host.disk(), memories_) {
   if (loop_ != nullptr) coming_.emplace(host, std::bind_front(&PlainDevices::present_reader_of, this));
 }
 
@@ -58,10 +59,14 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
   for (auto& [name, stream] : streams_) {
     if (auto* reader = stream.sttp_reader()) reader->set_nominal_hz(nominal_hz_);
     stream.stations.clear();
+    stream.others.clear();
   }
   const site::NodeSpec* self = site.find_node(self_);
-  is_drained_for_restart_ =
-      self != nullptr && self->draining && !self->banned && site::is_drained_for_restart(site, self->name);
+  drained_for_restart_.clear();
+  for (const site::NodeSpec& node : site.nodes) {
+    if (node.draining && !node.banned && site::is_drained_for_restart(site, node.name))
+      drained_for_restart_.insert(node.id);
+  }
   if (self != nullptr) list_streams(site, *self, earliest, latest);
   for (auto& [name, stream] : streams_) {
     if (stream.stations.empty() == stream.dropped.has_value()) continue;
@@ -163,7 +168,13 @@ PlainDevices::Stream& PlainDevices::add_to_stream(const site::Site& site, const 
   const int place = pushes ? 0 : std::max(better - station.paths + 1, 0);
   const std::string name = devices::name_of_stream(address);
   const auto complain = [name](const std::string& cause) { log::warn("device {}: {}", name, cause); };
-  Stream& stream = streams_.try_emplace(name, address, StreamBindings(rate_, complain)).first->second;
+  const auto [found, is_new] = streams_.try_emplace(name, address, StreamBindings(rate_, complain));
+  Stream& stream = found->second;
+  if (is_new) stream.tenure.go_on_giving_way(network_.now(), newest_only_.gives_way_for(name));
+  for (const std::string& listed : station.concentrators) {
+    if (const site::NodeSpec* other = site.find_node(listed); other != nullptr && other->id != self.id)
+      stream.others.insert(other->id);
+  }
   stream.rank = stream.stations.empty() ? better : std::min(stream.rank, better);
   stream.place = stream.stations.empty() ? place : std::min(stream.place, place);
   stream.hands_over = (self.draining || self.banned) && !pushes;
@@ -252,8 +263,16 @@ void PlainDevices::tick(Instant now, Reach reach) {
 // no use if a stand-in keeps taking the device.
 bool PlainDevices::stays_for_a_restart(const Stream& stream) const {
   const devices::DeviceReader* reader = stream.c37118_reader();
-  return is_drained_for_restart_ && kept_sockets_ != nullptr && reader != nullptr &&
+  return drained_for_restart_.contains(self_) && kept_sockets_ != nullptr && reader != nullptr &&
          !reader->is_being_evicted();
+}
+
+// Its frames wait in the reader's socket, which a call from here would close. A reader that stays silent for
+// longer than sockets are kept has failed.
+bool PlainDevices::is_left_to_a_restart(const Stream& stream) const {
+  return stream.sole_reader && drained_for_restart_.contains(stream.sole_reader->first) &&
+         network_.now() - stream.sole_reader->second <
+             devices::KeptSockets::usual_patience + wire::NewestOnly::interval;
 }
 
 // Those of the site's orders and of the estimators.
@@ -270,6 +289,7 @@ void PlainDevices::follow_wishes(Instant now, const std::string& name, Stream& s
   stream.wish_changed_at = std::min(stream.wish_changed_at.value_or(now), now);
   const Duration waited = now - *stream.wish_changed_at;
   if (wanted) {
+    if (is_left_to_a_restart(stream)) return stream.wish_changed_at.reset();
     if (place == 0 || waited >= (2 * place - 1) * stand_in_stagger / 2) start_reading(name, stream);
     return;
   }
@@ -306,6 +326,37 @@ void PlainDevices::note_waiting_stand_ins(const wire::StandInWaits& waits) {
   for (auto& [name, stream] : streams_) {
     if (std::ranges::any_of(stream.stations, is_awaited))
       stream.stand_in_waits_until = network_.now() + 2 * wire::StandInWaits::interval;
+  }
+}
+
+std::vector<wire::NewestOnly> PlainDevices::take_words_for_stand_ins() {
+  if (network_.now() < next_word_for_stand_ins_) return {};
+  next_word_for_stand_ins_ = network_.now() + wire::NewestOnly::interval;
+  std::map<NodeId, std::set<StationId>> by_stand_in;
+  for (const auto& [name, stream] : streams_) {
+    const devices::DeviceReader* reader = stream.c37118_reader();
+    if (!newest_only_.has(name) || reader == nullptr || !reader->is_connected() || reader->is_being_evicted())
+      continue;
+    for (const NodeId other : stream.others) {
+      for (const devices::WantedStation& wanted : stream.stations) by_stand_in[other].insert(wanted.station);
+    }
+  }
+  std::vector<wire::NewestOnly> words;
+  words.reserve(by_stand_in.size());
+  for (const auto& [other, stations] : by_stand_in)
+    words.push_back({other, {stations.begin(), stations.end()}});
+  return words;
+}
+
+void PlainDevices::note_newest_only(const wire::NewestOnly& word) {
+  const auto is_named = [&](const devices::WantedStation& wanted) {
+    return std::ranges::binary_search(word.stations, wanted.station);
+  };
+  for (auto& [name, stream] : streams_) {
+    if (!stream.others.contains(word.concentrator) || std::ranges::none_of(stream.stations, is_named))
+      continue;
+    stream.sole_reader = {word.concentrator, network_.now()};
+    newest_only_.note(name, stream.tenure.gives_way_for());
   }
 }
 
@@ -370,6 +421,8 @@ void PlainDevices::review_tenure(const std::string& name, Stream& stream, Reach 
                .is_redirected = stream.address.transport == devices::Transport::udp,
                .hears_estimators = reach.any_estimator,
                .is_in_the_way = stream.may_shut_others_out && !reach.estimators && is_awaited});
+  if (newest_only_.has(name) || (reader != nullptr && reader->is_being_evicted()))
+    newest_only_.note(name, stream.tenure.gives_way_for());
   if (reach.estimators) stream.steps_aside_by.reset();
   stream.has_yielded &= !reach.any_estimator;
   if (reader == nullptr) return;

@@ -4,6 +4,7 @@
 
 #include "concentrator/plain/coming_publishers.hpp"
 #include "concentrator/plain/device_memories.hpp"
+#include "concentrator/plain/newest_only_devices.hpp"
 #include "concentrator/plain/second_copies.hpp"
 #include "concentrator/plain/stand_in_votes.hpp"
 #include "concentrator/plain/stream_bindings.hpp"
@@ -47,6 +48,8 @@ class PlainDevices {
   void tick(Instant now, Reach reach);
   std::optional<wire::StandInWaits> take_word_for_stores(Reach reach);
   void note_waiting_stand_ins(const wire::StandInWaits& waits);
+  std::vector<wire::NewestOnly> take_words_for_stand_ins();
+  void note_newest_only(const wire::NewestOnly& word);
   void on_stop();                        // As in Node. It runs the loop for a moment more.
   void finish() { memories_.finish(); }  // After that, when the spool has been written. It blocks.
 
@@ -68,6 +71,9 @@ class PlainDevices {
     std::vector<devices::WantedStation> stations;  // Those that list this concentrator, in any of the models.
     int place = 0;  // How far past the first `paths` this concentrator is on their lists: 0 if among them.
     int rank = 0;   // How many come before it on those lists.
+    std::set<NodeId> others;  // The rest of those lists.
+    // The last of them to say that it reads the device, which serves only its newest client, and when.
+    std::optional<std::pair<NodeId, Duration>> sole_reader;
     Tenure tenure;
     bool has_yielded = false;  // And no estimator has been heard since.
     Duration stand_in_waits_until{};
@@ -112,6 +118,7 @@ class PlainDevices {
   void take_over_sockets();
   void hand_over_sockets();
   [[nodiscard]] bool stays_for_a_restart(const Stream& stream) const;
+  [[nodiscard]] bool is_left_to_a_restart(const Stream& stream) const;
   [[nodiscard]] bool awaits_successor(const Stream& stream) const;
   [[nodiscard]] bool is_publisher_moving(const Stream& stream) const;
   [[nodiscard]] ComingPublishers::Present present_reader_of(const std::string& name) const;
@@ -125,14 +132,15 @@ class PlainDevices {
   std::filesystem::path site_folder_;
   int nominal_hz_ = 60;
   Instant ticked_at_;
-  Duration next_word_for_stores_{};
+  Duration next_word_for_stores_{}, next_word_for_stand_ins_{};
   bool is_stopping_ = false;
-  bool is_drained_for_restart_ = false;
+  std::set<NodeId> drained_for_restart_;
   std::optional<Instant> earliest_;  // While the clock is in doubt.
   OnFrame on_frame_;
   std::function<bool(StationId)> is_heard_;
   SecondCopies second_copies_;
   DeviceMemories memories_;
+  NewestOnlyDevices newest_only_;
   std::optional<ComingPublishers> coming_;
   std::map<std::string, Stream> streams_;
   std::vector<const devices::SttpReader*> publishers_;  // The readers of those streams that are such.

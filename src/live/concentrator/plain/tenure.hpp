@@ -37,6 +37,9 @@ class Tenure {
   // Every 50 ms or so, with the steady clock.
   Step review(Duration now, const View& view);
   [[nodiscard]] bool gives_way() const { return giving_way_.is_on; }
+  // The length of the present spell of that, or zero. A later process goes on with it.
+  [[nodiscard]] Duration gives_way_for() const { return gives_way() ? giving_way_.length : 0s; }
+  void go_on_giving_way(Duration now, Duration length) { giving_way_ = {length > 0s, now + length, length}; }
   [[nodiscard]] bool yields() const { return yielding_.is_on; }
 
  private:

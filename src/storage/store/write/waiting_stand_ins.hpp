@@ -7,6 +7,11 @@
 
 namespace meridian::store {
 
+inline void pass_on(node::Host& host, node::Peer from, wire::NewestOnly word) {
+  const NodeId to = std::exchange(word.concentrator, static_cast<NodeId>(from.id));
+  host.send({Role::concentrator, to}, word);
+}
+
 // A store's part in wire::StandInWaits.
 class WaitingStandIns {
  public:
