@@ -26,7 +26,10 @@ class PauseWatch {
   void note_running(Duration now) {
     const Duration before = std::exchange(ran_at_, now);
     if (now - before < least_) return;
-    if (before > backlog_until_) began_ = before;
+    if (before > backlog_until_) {
+      began_ = before;
+      backlog_spans_ = 0us;
+    }
     if (now - before >= long_pause) long_one_ended_ = now;
     // A sender that TCP has made wait tries again within as long once more.
     backlog_until_ = std::max(backlog_until_, now + std::min(2 * (now - before), backlog_time_max));
@@ -41,12 +44,19 @@ class PauseWatch {
 
   // Gives a frame that may have waited the span in which it was made.
   Arrival date(Arrival arrival, Instant stamp) {
-    if (wait_at(arrival.at) > 0us) {
+    const Duration step = last_ && arrival.live ? stamp - last_->stamp : 0us;
+    if (wait_at(arrival.at) == 0us) {
+      if (step > 0us) period_ = std::min(period_.value_or(step), step);
+    } else {
       // No later than its stamp's distance from the frame before, unless the clock has stepped back.
       // Held frames go on after the newest, so they are dated back from that.
       if (last_ && (stamp > last_->stamp || (!arrival.live && last_->at + (stamp - last_->stamp) >= began_)))
         arrival.at = std::min(arrival.at, last_->at + (stamp - last_->stamp));
-      arrival.doubt = std::max(arrival.at - began_, 0us);
+      // And no sooner than the device can have made those before it, whatever its clock has done.
+      backlog_spans_ += std::clamp(step, 0us, period_.value_or(0us));
+      const Duration earliest =
+          began_ + (arrival.live ? std::max(backlog_spans_ - on_their_way_max, 0us) : 0us);
+      arrival.doubt = std::max(arrival.at - earliest, 0us);
     }
     if (arrival.live) last_ = {stamp, arrival.at};
     return arrival;
@@ -59,10 +69,13 @@ class PauseWatch {
  private:
   static constexpr Duration long_pause = 750ms;
   static constexpr Duration backlog_time_max = 5s;  // To read all that has waited.
+  static constexpr Duration on_their_way_max = 1s;  // Of frames that were made before a pause began.
 
   Duration least_;
   Duration ran_at_;
   Duration began_{}, backlog_until_{};  // Of the last pause.
+  std::optional<Duration> period_;      // The least step between stamps.
+  Duration backlog_spans_{};            // At least, by the frames that have been read since that pause.
   Duration long_one_ended_ = -long_pause;
   std::optional<Frame> last_;
 };

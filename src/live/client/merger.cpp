@@ -256,9 +256,10 @@ void Merger::release_first(const std::vector<CellId>& cells, std::vector<CellOut
   last_estimate_ = slot;
   Estimate estimate = joiner_.join(std::move(parts), std::move(skipped));
   estimate.mark = wire::Mark::first;
+  const Duration steady = net::steady_clock();  // First, so that no stall in between puts `due` off.
   const Duration time_left = rate_.time_of(slot) + deadline_ - clock_();
   estimate.overdue = time_left < 0us;
-  estimate.due = net::steady_clock() + time_left;
+  estimate.due = steady + time_left;
   if (handlers_.on_estimate) handlers_.on_estimate(estimate);
 }
 
