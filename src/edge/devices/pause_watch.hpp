@@ -46,14 +46,14 @@ class PauseWatch {
   Arrival date(Arrival arrival, Instant stamp) {
     const Duration step = last_ && arrival.live ? stamp - last_->stamp : 0us;
     if (wait_at(arrival.at) == 0us) {
-      if (step > 0us) period_ = std::min(period_.value_or(step), step);
+      if (step > 0us) period_ = period_ > 0us ? std::min(period_, step) : step;
     } else {
       // No later than its stamp's distance from the frame before, unless the clock has stepped back.
       // Held frames go on after the newest, so they are dated back from that.
       if (last_ && (stamp > last_->stamp || (!arrival.live && last_->at + (stamp - last_->stamp) >= began_)))
         arrival.at = std::min(arrival.at, last_->at + (stamp - last_->stamp));
       // And no sooner than the device can have made those before it, whatever its clock has done.
-      backlog_spans_ += std::clamp(step, 0us, period_.value_or(0us));
+      backlog_spans_ += std::clamp(step, 0us, period_);
       const Duration earliest =
           began_ + (arrival.live ? std::max(backlog_spans_ - on_their_way_max, 0us) : 0us);
       arrival.doubt = std::max(arrival.at - earliest, 0us);
@@ -74,7 +74,7 @@ class PauseWatch {
   Duration least_;
   Duration ran_at_;
   Duration began_{}, backlog_until_{};  // Of the last pause.
-  std::optional<Duration> period_;      // The least step between stamps.
+  Duration period_{};                   // The least step between stamps, once there has been one.
   Duration backlog_spans_{};            // At least, by the frames that have been read since that pause.
   Duration long_one_ended_ = -long_pause;
   std::optional<Frame> last_;

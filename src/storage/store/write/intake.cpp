@@ -226,11 +226,11 @@ void Intake::parse_frames(Instant now, NodeId concentrator, const archive::Parce
   }
   for (Frame& frame : frames) {
     if (frame.configuration == nullptr || !frame.configuration->bytes ||
-        frame.configuration->tag != frame.record.config ||
-        (!moved_.is_loaded() && may_have_other_places(frame.record))) {
+        frame.configuration->tag != frame.record.config) {
       frame.outcome = Outcome::try_later;
       continue;
     }
+    if (may_have_other_places(frame.record)) moved_.load();
     frame.outcome = admission_.check_time(now, frame.record.slot);
     // "Too old" makes the station drop it, so that doesn't go by a clock that has just stepped.
     if (frame.outcome == Outcome::too_old) {
@@ -300,8 +300,11 @@ std::vector<BlockKey> Intake::sealed_blocks_for(Instant now, const Frame& frame)
 }
 
 bool Intake::needs_sealed_blocks(Instant now, std::span<const Frame> frames) const {
-  return std::ranges::any_of(frames,
-                             [&](const Frame& frame) { return !sealed_blocks_for(now, frame).empty(); });
+  return std::ranges::any_of(frames, [&](const Frame& frame) {
+    // The list of moved frames is read by the same thread, before any of them.
+    return !sealed_blocks_for(now, frame).empty() ||
+           (frame.outcome == Outcome::saved && !moved_.is_loaded() && may_have_other_places(frame.record));
+  });
 }
 
 std::set<BlockKey> Intake::pay_for_blocks(Instant now, LateParcel& late, std::set<BlockKey>& in_job) {

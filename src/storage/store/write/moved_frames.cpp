@@ -20,8 +20,8 @@ constexpr Duration unsaved_run_max = 2min;
 
 }  // namespace
 
-MovedFrames::MovedFrames(node::Host& host, node::Worker& worker, SlotRate rate)
-    : disk_(host.disk()), worker_(worker), rate_(rate) {
+void MovedFrames::load() {
+  if (std::exchange(was_asked_to_load_, true)) return;
   run_job(
       worker_,
       [&disk = disk_] {

@@ -12,8 +12,10 @@ namespace meridian::store {
 // to look for such a copy, and only the block there shows whether there is one.
 class MovedFrames {
  public:
-  // It reads its file, and later writes it, on `worker`.
-  MovedFrames(node::Host& host, node::Worker& worker, SlotRate rate);
+  // It reads and writes its file on `worker`.
+  MovedFrames(node::Host& host, node::Worker& worker, SlotRate rate)
+      : disk_(host.disk()), worker_(worker), rate_(rate) {}
+  void load();  // Only the first call counts. The rest are for when it is loaded.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
 
   // For a frame that has been taken. It passes over one that wasn't moved.
@@ -39,6 +41,7 @@ class MovedFrames {
   node::Worker& worker_;
   SlotRate rate_;
   std::map<StationId, std::vector<Run>> runs_;  // The latest last.
+  bool was_asked_to_load_ = false;
   bool is_loaded_ = false;
   bool is_saving_ = false;
   bool is_outdated_ = false;
