@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "rig/grade.hpp"
 #include "simulation/stations/record_file.hpp"
 
 namespace meridian::bench {
@@ -32,6 +33,8 @@ Departures::Departures(const site::Site& site, simulation::WorldPtr world, Slot 
 void Departures::strike(NodeId concentrator, Instant from, Instant until) {
   const SlotRate rate = world_->rate();
   outages_.push_back({concentrator, rate.at_or_after(from - site_.settings.wait), rate.at_or_after(until)});
+  struck_.begin(concentrator, from);
+  struck_.end(concentrator, until);
 }
 
 void Departures::read(const std::filesystem::path& record, bool is_known_whole) {
@@ -75,9 +78,14 @@ void Departures::require_every_station() const {
 
 solver::Flags Departures::on_time(Slot slot, Duration transit) const {
   solver::Flags flags(record_of_.size());
-  for (grid::StationIndex station = 0; station < std::ssize(flags); ++station)
-    flags[station] =
-        Duration{frames_.at(place_of(slot, station)).earliest_us} + transit <= site_.settings.wait ? 1 : 0;
+  for (grid::StationIndex station = 0; station < std::ssize(flags); ++station) {
+    const Duration earliest{frames_.at(place_of(slot, station)).earliest_us};
+    const bool is_owed =
+        earliest + transit <= site_.settings.wait ||
+        (earliest.count() == never_us && due_in_time(*world_, station, slot, site_.settings.wait - transit) &&
+         struck_.leaves_no_excuse(world_->model().stations[station], world_->rate().time_of(slot)));
+    flags[station] = is_owed ? 1 : 0;
+  }
   return flags;
 }
 

@@ -2,6 +2,7 @@
 
 // When each station's frames really left for a working concentrator, by the simulators' own records.
 
+#include "rig/outages.hpp"
 #include "simulation/stations/witness.hpp"
 #include "simulation/world/world.hpp"
 #include "site/site.hpp"
@@ -30,7 +31,7 @@ class Departures {
   void read(const std::filesystem::path& record, bool is_known_whole = false);
   void require_every_station() const;
 
-  // By station: whether a frame that is `transit` on its way arrived by t + W.
+  // By station: whether a frame that is `transit` on its way arrived by t + W, or would have by a spare.
   [[nodiscard]] solver::Flags on_time(Slot slot, Duration transit) const;
   [[nodiscard]] Origin origin_of(Slot slot, std::span<const grid::StationIndex> stations) const;
 
@@ -55,6 +56,7 @@ class Departures {
   Slot from_, until_;
   int stride_;
   std::vector<Outage> outages_;
+  Outages struck_{site_};
   std::vector<std::string> record_of_;  // By station.
   std::vector<Frame> frames_;
 };

@@ -181,20 +181,29 @@ Grader::Grader(const grid::Model& model, Duration wait, const Ledger* ledger)
       unshown_(model) {}
 
 std::uint8_t Grader::marks_of(const World& world, const Moment& moment, grid::StationIndex station) {
-  if (ledger_ != nullptr) return ledger_->marks(station, moment.slot);
+  if (ledger_ != nullptr) {
+    const std::uint8_t marks = ledger_->marks(station, moment.slot);
+    // A frame that left late for a working concentrator is the simulator's fault.
+    const bool is_owed = (marks & (Ledger::on_time | Ledger::sent_once)) == 0 &&
+                         due_in_time(world, station, moment.slot, wait_) &&
+                         ledger_->outages().leaves_no_excuse(world.model().stations[station],
+                                                             world.rate().time_of(moment.slot));
+    return marks | (is_owed ? Ledger::on_time : 0);
+  }
   world.report(moment, station, sent_);
   std::uint8_t marks = sent_.forged ? Ledger::forged : Ledger::genuine | (sent_.faulty ? Ledger::faulty : 0);
   const simulation::Plot* spoiler = world.find(simulation::What::bad_signatures, station, moment.slot);
   if (spoiler != nullptr && !spoiler->event.genuine_follows) marks = Ledger::forged;
-  const bool on_time = on_time_.empty() ? due_in_time(world, station, moment.slot) : on_time_[station] != 0;
+  const bool on_time =
+      on_time_.empty() ? due_in_time(world, station, moment.slot, wait_) : on_time_[station] != 0;
   return marks | (on_time ? Ledger::on_time : 0);
 }
 
-bool Grader::due_in_time(const World& world, grid::StationIndex station, Slot slot) const {
+bool due_in_time(const World& world, grid::StationIndex station, Slot slot, Duration wait) {
   const simulation::Plot* replay = world.find(simulation::What::replay, station, slot);
   if (!world.reports(station, slot) || (replay != nullptr && !replay->event.fresh_stamps)) return false;
   for (int path = 0; path < world.model().stations[station].paths; ++path) {
-    if (world.link_up(station, path, slot) && world.delay(station, path, slot) <= wait_) return true;
+    if (world.link_up(station, path, slot) && world.delay(station, path, slot) <= wait) return true;
   }
   return false;
 }
@@ -206,7 +215,7 @@ void Grader::grade_channels(const World& world, const Moment& moment, const Answ
   marks_.resize(model.stations.size());
   for (grid::StationIndex station = 0; station < std::ssize(model.stations); ++station) {
     const std::uint8_t marks = marks_[station] = marks_of(world, moment, station);
-    if (due_in_time(world, station, moment.slot)) {
+    if (due_in_time(world, station, moment.slot, wait_)) {
       ++grade.frames_due;
       grade.frames_tardy += (marks & Ledger::on_time) == 0 ? 1 : 0;
     }

@@ -123,7 +123,6 @@ class Grader {
                        const Answer& answer);
   [[nodiscard]] std::uint8_t marks_of(const simulation::World& world, const simulation::Moment& moment,
                                       grid::StationIndex station);
-  [[nodiscard]] bool due_in_time(const simulation::World& world, grid::StationIndex station, Slot slot) const;
   void grade_channels(const simulation::World& world, const simulation::Moment& moment, const Answer& answer,
                       Grade& grade);
   void count_distant(const simulation::World& world, const simulation::Moment& moment, const Answer& answer,
@@ -151,5 +150,8 @@ class Grader {
   simulation::Switches toggled_;
   std::unique_ptr<Grader> rewired_;
 };
+
+// Whether the station makes this frame, and has a link that would bring it within `wait`.
+bool due_in_time(const simulation::World& world, grid::StationIndex station, Slot slot, Duration wait);
 
 }  // namespace meridian::bench

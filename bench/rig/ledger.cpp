@@ -76,7 +76,13 @@ Ledger::Ledger(const site::Site& site, Instant from, Duration span, bool auditin
       first_(settings_.rate.nearest(from)),
       saved_hash_sums_(settings_.rate.slots_in(span)),
       marks_(saved_hash_sums_.size() * model_->stations.size()),
-      broken_(std::numeric_limits<NodeId>::max() + 1) {}
+      broken_(std::numeric_limits<NodeId>::max() + 1),
+      outages_(site) {}
+
+void Ledger::set_working(NodeId concentrator, bool working, Instant now) {
+  broken_.at(concentrator) = !working;
+  working ? outages_.end(concentrator, now) : outages_.begin(concentrator, now);
+}
 
 std::unique_ptr<simulation::Witness> Ledger::make_witness() { return std::make_unique<Clerk>(*this); }
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "rig/outages.hpp"
 #include "simulation/stations/witness.hpp"
 #include "site/site.hpp"
 
@@ -25,7 +26,8 @@ class Ledger {
   Ledger(const site::Site& site, Instant from, Duration span, bool auditing);
 
   std::unique_ptr<simulation::Witness> make_witness();
-  void set_working(NodeId concentrator, bool working) { broken_.at(concentrator) = !working; }
+  void set_working(NodeId concentrator, bool working, Instant now = wall_clock());
+  [[nodiscard]] const Outages& outages() const { return outages_; }
 
   [[nodiscard]] std::uint8_t marks(grid::StationIndex station, Slot slot) const;
 
@@ -50,6 +52,7 @@ class Ledger {
   std::vector<std::atomic<std::uint64_t>> saved_hash_sums_;  // By slot.
   std::vector<std::atomic<std::uint8_t>> marks_;
   std::vector<std::atomic<bool>> broken_;  // By NodeId.
+  Outages outages_;
 };
 
 }  // namespace meridian::bench

@@ -20,10 +20,12 @@ class AsSent : public ::testing::Test {
  protected:
   static constexpr int affected = 10;  // The first stations, with far over 1% of the channels.
 
-  AsSent() {
-    site.settings.wait = 20ms;
-    site.nodes = {{.id = 1, .name = "concentrator-1", .role = Role::concentrator, .machine = "north"},
+  static site::Site make_site() {
+    site::Site made;
+    made.settings.wait = 20ms;
+    made.nodes = {{.id = 1, .name = "concentrator-1", .role = Role::concentrator, .machine = "north"},
                   {.id = 2, .name = "concentrator-2", .role = Role::concentrator, .machine = "south"}};
+    return made;
   }
 
   // The affected stations send to the first concentrator at this time, and the rest promptly to the second.
@@ -42,6 +44,10 @@ class AsSent : public ::testing::Test {
 
   // Of an estimate that lacks the affected stations, and has been through the file of claims.
   Grade grade(Duration transit = 0ms) {
+    return grader.grade(*world, slot, lacking_answer(), departures.on_time(slot, transit));
+  }
+
+  [[nodiscard]] Answer lacking_answer() const {
     wire::Delivery estimate;
     estimate.buses.resize(model->network.buses.size());
     std::ranges::fill(estimate.buses.status, static_cast<std::uint8_t>(estimation::BusStatus::checked));
@@ -53,15 +59,20 @@ class AsSent : public ::testing::Test {
     ClaimsWriter writer(folder.path() / "claims");
     writer.write(estimate);
     writer.flush();
-    const Answer answer(read_claims(folder.path() / "claims").at(0).without_values(), *model);
-    return grader.grade(*world, slot, answer, departures.on_time(slot, transit));
+    return {read_claims(folder.path() / "claims").at(0).without_values(), *model};
+  }
+
+  static grid::ModelPtr make_model() {
+    grid::Model made = grid::place_stations(grid::generate_network(400, 2));
+    for (grid::Station& station : made.stations) station.concentrators = {"concentrator-1", "concentrator-2"};
+    return grid::seal(std::move(made));
   }
 
   testing::ScratchFolder folder;
-  site::Site site;
+  site::Site site = make_site();
   Slot slot = site.settings.rate.nearest(wall_clock());
   Instant time = site.settings.rate.time_of(slot);
-  grid::ModelPtr model = grid::seal(grid::place_stations(grid::generate_network(400, 2)));
+  grid::ModelPtr model = make_model();
   simulation::WorldPtr world =
       std::make_shared<simulation::World>(model, simulation::Scenario{}, simulation::WorldOptions{});
   Departures departures{site, world, slot, slot + 1};
@@ -93,6 +104,29 @@ TEST_F(AsSent, AFrameForAStruckConcentratorIsNotOwed) {
   departures.strike(1, time + 10ms, time + 1s);
   departures.read(record(1ms));
   EXPECT_EQ(grade().unusable_slots, 0);
+}
+
+TEST_F(AsSent, AFrameIsOwedOnceItsStationHasHadTheTimeToTurnToASpare) {
+  departures.strike(1, time - 250ms, time + 1s);
+  departures.read(record(1ms));
+  EXPECT_EQ(grade().unusable_slots, 1);
+  departures.strike(2, time - 1s, time + 1s);
+  EXPECT_EQ(departures.on_time(slot, 0ms).front(), 0) << "no concentrator is left";
+}
+
+TEST_F(AsSent, TheLedgerOwesItLikewise) {
+  site.models = {{0, model}};
+  for (const auto& [since, is_owed] : {std::pair{249ms, false}, {250ms, true}}) {
+    Ledger ledger(site, time, 1s, false);
+    ledger.set_working(1, false, time - since);
+    const auto witness = ledger.make_witness();
+    for (const grid::Station& station : model->stations) {
+      witness->see({simulation::Happening::made_honest, time, station.id, slot});
+      witness->see({simulation::Happening::sent, time, station.id, slot, 1});
+    }
+    const Grade graded = Grader(*model, 20ms, &ledger).grade(*world, slot, lacking_answer());
+    EXPECT_EQ(graded.honest, is_owed ? std::ssize(model->channels) : 0);
+  }
 }
 
 TEST_F(AsSent, AFaultElsewhereOrAtAnotherTimeExcusesNothing) {
