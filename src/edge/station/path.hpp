@@ -5,6 +5,7 @@
 #include <array>
 #include <optional>
 
+#include "station/sender.hpp"
 #include "wire/station_link.hpp"
 
 namespace meridian::station {
@@ -14,7 +15,8 @@ namespace meridian::station {
 enum class Health : std::uint8_t { good, not_saving, not_forwarding, silent, closed };
 
 struct Path {
-  enum class Phase : std::uint8_t { idle, dialling, greeting, open };
+  // A path that stands by has a connection, which costs neither end any work until it is greeted again.
+  enum class Phase : std::uint8_t { idle, dialling, greeting, open, standing_by };
 
   struct InFlight {
     wire::Sequence sequence = 0;
@@ -34,6 +36,7 @@ struct Path {
   static constexpr Duration slow_after = 90ms;
 
   NodeId concentrator = 0;  // 0 while this place is free.
+  Place place;
   // Outlasts its connections.
   struct Record {
     std::optional<Duration> last_failed;
@@ -49,6 +52,10 @@ struct Path {
   std::optional<Duration> surplus_since;
   bool outdated = false;  // The connection was made with a credential that has since been replaced.
   std::optional<Duration> leaving_since;  // It is outdated, and its frames are being moved to a spare.
+
+  std::optional<Duration> asked_to_stand_by;  // And it has yet to answer.
+  bool is_outrun =
+      false;  // The spare has answered a call that this one has not, and it has been silent since.
 
   Duration round_trip{};
   Duration last_heard{};
@@ -81,7 +88,7 @@ struct Path {
   [[nodiscard]] Health health(Duration clock) const {
     using wire::ConcentratorState;
     if (phase != Phase::open) return Health::closed;
-    if (clock - last_heard > silence_max + round_trip) return Health::silent;
+    if (is_outrun || clock - last_heard > silence_max + round_trip) return Health::silent;
     if (state > ConcentratorState::not_saving) return Health::not_forwarding;
     if (leaving_since || clock < record.shunned_until) return Health::not_saving;
     const bool unanswered = unanswered_since && clock - *unanswered_since > unanswered_max + round_trip;

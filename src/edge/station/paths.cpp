@@ -30,6 +30,14 @@ constexpr Duration probation = 1s;
 constexpr Duration refusal_time_max = 1s;
 constexpr Duration surplus_linger = 2s;  // Lets the last acknowledgements come in.
 constexpr Duration spare_kept_for = 10s;
+constexpr Duration standby_delay_least = 300ms;
+// A fleet's handshakes with its spares then take about two cores.
+constexpr Duration standby_spread_a_station = 500us;
+// After an outage, the site has catching up to do first.
+constexpr Duration standby_delay_after_outage = 10s;
+constexpr Duration standby_check_interval = 4s;
+constexpr Duration standby_answer_time = 1s;
+constexpr Duration tick_lateness_max = 20ms;
 constexpr Duration redial_min = 250ms;
 constexpr int redial_doublings_max = 3;
 constexpr Duration probe_interval = 1s;
@@ -62,12 +70,19 @@ Route route_of(const site::Site& site, StationId station, Instant now) {
   const grid::Station* today = site.models.station_from(station, site.slot_at(now));
   if (today == nullptr) return {};
   const grid::Station* soon = site.models.station_from(station, site.slot_at(now + model_lead));
-  Route route{{}, today->paths, station};
+  Route route{
+      {}, today->paths, station, {}, standby_spread_a_station * std::ssize(site.models.largest().stations)};
+  std::vector<const site::NodeSpec*> nodes;
+  const auto first_with = [&](std::string site::NodeSpec::*label) {
+    return static_cast<int>(std::ranges::find(nodes, nodes.back()->*label, label) - nodes.begin());
+  };
   for (const std::string& name :
        bridge(today->concentrators, (soon != nullptr ? soon : today)->concentrators)) {
     const site::NodeSpec* node = site.find_node(name);
-    if (node != nullptr && node->role == Role::concentrator && !node->banned)
-      route.concentrators.push_back(node->id);
+    if (node == nullptr || node->role != Role::concentrator || node->banned) continue;
+    nodes.push_back(node);
+    route.concentrators.push_back(node->id);
+    route.places.push_back({first_with(&site::NodeSpec::zone), first_with(&site::NodeSpec::machine)});
   }
   return route;
 }
@@ -81,14 +96,21 @@ void Paths::set_route(Route route) {
     path = {};
   }
   order_.clear();
-  for (const NodeId concentrator : route.concentrators) {
+  for (std::size_t rank = 0; rank < route.concentrators.size(); ++rank) {
+    const NodeId concentrator = route.concentrators[rank];
     if (find(concentrator) == nullptr)
       (find(0) != nullptr ? *find(0) : paths_.emplace_back()).concentrator = concentrator;
     const auto place = static_cast<std::size_t>(find(concentrator) - paths_.data());
     if (std::ranges::count(order_, place) == 0) order_.push_back(place);
+    paths_[place].place = route.places.empty() ? Place{} : route.places[rank];
   }
   station_ = route.station;
   required_ = std::max(1, std::min<int>(route.paths, order_.size()));
+  spare_delay_.reset();
+  if (required_ > 1 && !route.places.empty()) {
+    spare_delay_ = standby_delay_least +
+                   std::chrono::duration_cast<Duration>(route.spare_spread * (patience_factor_ - 1) / 2);
+  }
   choose_live_paths();
 }
 
@@ -100,6 +122,7 @@ void Paths::renew_connections(Duration spread) {
 }
 
 void Paths::on_tick(Instant now) {
+  call_the_roll_if_due(now);
   // Neither a step of the clock nor a pause of this process may look like a silent concentrator.
   clock_ = fine_clock(now);
   last_tick_ = now;
@@ -117,15 +140,20 @@ void Paths::on_dial_queued(NodeId concentrator) {
 
 void Paths::on_connected(NodeId concentrator) {
   Path* path = find(concentrator);
-  if (path == nullptr || path->phase != Phase::dialling) return;
-  enter(*path, Phase::greeting);
-  links_.send(concentrator, encode(wire::LinkHello{}));
+  if (path != nullptr && path->phase == Phase::dialling) greet(*path);
+}
+
+void Paths::greet(Path& path) {
+  enter(path, Phase::greeting);
+  path.asked_to_stand_by.reset();
+  links_.send(path.concentrator, encode(wire::LinkHello{}));
+  owner_.on_greeted(path);
 }
 
 void Paths::on_disconnected(NodeId concentrator) {
   Path* path = find(concentrator);
   if (path == nullptr || path->phase == Phase::idle) return;
-  const bool refused = path->phase == Phase::open || clock_ - path->phase_since < refusal_time_max;
+  const bool refused = path->phase >= Phase::open || clock_ - path->phase_since < refusal_time_max;
   forget_connection(*path);
   back_off(*path);
   path->refused = refused;
@@ -141,7 +169,9 @@ std::vector<NodeId> Paths::live_paths() const {
   return live;
 }
 
-void Paths::on_receipt(Path& path, wire::ConcentratorState state) {
+void Paths::on_receipt(Instant now, Path& path, wire::ConcentratorState state) {
+  path.is_outrun = false;
+  if (path.live && state <= wire::ConcentratorState::not_saving) roll_call_.note_heard(fine_clock(now));
   const Duration silence = clock_ - std::exchange(path.last_heard, clock_) - path.round_trip;
   if (silence > Path::silence_max) path.heard_since = clock_;
   // Perhaps only the stream is answered. If not, the probe is back before the next frame.
@@ -150,6 +180,53 @@ void Paths::on_receipt(Path& path, wire::ConcentratorState state) {
   if (path.phase != Phase::greeting) return;
   path.round_trip = std::min<Duration>(clock_ - path.phase_since, 500ms);
   enter(path, Phase::open);
+  choose_live_paths();
+}
+
+void Paths::on_echo(Instant now, Path& path) {
+  path.datagrams_work = datagrams_;
+  path.datagrams_lost = 0;
+  if (path.live && path.state <= wire::ConcentratorState::not_saving) roll_call_.note_heard(fine_clock(now));
+}
+
+void Paths::on_standby(Instant now, Path& path, wire::ConcentratorState state) {
+  if (path.phase == Phase::greeting) return;  // It answers a call from before the hello.
+  if (path.phase == Phase::open) {
+    const bool outdated = path.outdated;
+    forget_connection(path);
+    path.outdated = outdated;
+    enter(path, Phase::standing_by);
+  }
+  path.asked_to_stand_by.reset();
+  path.last_heard = clock_;
+  path.state = state;
+  if (state <= wire::ConcentratorState::not_saving) roll_call_.note_spares_answer(fine_clock(now));
+}
+
+void Paths::ask_to_stand_by(Path& path) {
+  links_.send(path.concentrator, encode(wire::LinkWish{wire::link_wish_to_stand_by}));
+  if (path.phase == Phase::open) links_.send(path.concentrator, encode(wire::LinkWish{0}));
+  if (!path.asked_to_stand_by) path.asked_to_stand_by = clock_;
+}
+
+void Paths::call_the_roll(Instant now) {
+  // After a pause of this process, receipts may be waiting in its socket.
+  if (now - last_tick_.value_or(now) > Sender::tick_interval + tick_lateness_max) return;
+  const RollCall::Step step = roll_call_.take_step(fine_clock(now));
+  if (std::ranges::count(paths_, Phase::standing_by, &Path::phase) == 0) return;
+  for (Path& path : paths_) {
+    if (step != RollCall::Step::move && path.phase == Phase::standing_by) ask_to_stand_by(path);
+    if (step == RollCall::Step::call_all && path.live && path.datagrams_work) probe(path);
+  }
+  const auto spare = std::ranges::find_if(paths_, [](const Path& path) {
+    return path.phase == Phase::standing_by && !path.asked_to_stand_by &&
+           path.state <= wire::ConcentratorState::not_saving;
+  });
+  if (step != RollCall::Step::move || spare == paths_.end()) return;
+  for (Path& path : paths_) path.is_outrun |= path.live;
+  // It has just told its state, so the frames needn't wait for its first receipt.
+  greet(*spare);
+  enter(*spare, Phase::open);
   choose_live_paths();
 }
 
@@ -177,7 +254,10 @@ void Paths::enter(Path& path, Phase phase) const {
 
 void Paths::forget_connection(Path& path) {
   owner_.on_connection_lost(path);
-  path = {.concentrator = path.concentrator, .record = path.record, .failures = path.failures};
+  path = {.concentrator = path.concentrator,
+          .place = path.place,
+          .record = path.record,
+          .failures = path.failures};
 }
 
 void Paths::hang_up(Path& path) {
@@ -206,11 +286,15 @@ void Paths::probe(Path& path) {
 void Paths::watch(Path& path) {
   if (path.phase == Phase::idle) return;
   const bool open = path.phase == Phase::open;
-  if (open ? clock_ - path.last_heard > hang_up_silence
-           : clock_ - path.phase_since >
-                 (path.failures == 0 || path.refused ? dial_timeout : redial_timeout)) {
+  const bool stands_by = path.phase == Phase::standing_by;
+  if (open || stands_by ? clock_ - path.last_heard > hang_up_silence
+                        : clock_ - path.phase_since >
+                              (path.failures == 0 || path.refused ? dial_timeout : redial_timeout)) {
     hang_up(path);
     back_off(path);
+  } else if (stands_by) {
+    if (clock_ - path.phase_since > dial_timeout) path.failures = 0;
+    if (!path.asked_to_stand_by && clock_ - path.last_heard > standby_check_interval) ask_to_stand_by(path);
   } else if (open) {
     if (clock_ - path.phase_since > dial_timeout) path.failures = 0;
     if (path.datagrams_work && clock_ - std::max(path.last_heard, path.stream_until) >
@@ -268,8 +352,9 @@ void Paths::shun(Path& path) {
 // A path that is leaving counts as bad, so a spare is dialled and takes its frames. It is hung up only once
 // another has been carrying them for a while, and is then dialled again like any other.
 void Paths::renew_one_path() {
-  const auto path = std::ranges::max_element(
-      paths_, {}, [](const Path& one) { return std::pair{one.leaving_since.has_value(), one.outdated}; });
+  const auto path = std::ranges::max_element(paths_, {}, [](const Path& one) {
+    return std::pair{one.leaving_since.has_value(), one.outdated};
+  });
   if (path == paths_.end() || !path->outdated) return renew_at_.reset();
   if (!path->leaving_since && std::popcount(good_paths_) < required_) return;
   const bool covered = order_.size() == 1 || std::ranges::any_of(paths_, [&](const Path& other) {
@@ -281,13 +366,36 @@ void Paths::renew_one_path() {
   renew_at_ = clock_ + pause_between_renewals;
 }
 
+// The first `required_` on the list are the operator's choice. Any other is chosen so that it would outlive
+// the machines and zones of the paths `beside` it. Null if there are no candidates.
+Path* Paths::best_of(PathSet candidates, PathSet beside, bool is_spare) {
+  Path* best = nullptr;
+  std::tuple<bool, int, int, bool> least;
+  for (int rank = 0; rank < std::ssize(order_) && candidates != 0; ++rank) {
+    Path& path = paths_[order_[rank]];
+    if ((candidates & bit_of(path)) == 0) continue;
+    const bool shunned = is_shunned(path);
+    if (rank < required_ && !shunned && !is_spare) return &path;
+    int machines = 0, zones = 0;
+    for (const Path& other : paths_) {
+      if ((beside & bit_of(other)) == 0) continue;
+      machines += other.place.machine == path.place.machine ? 1 : 0;
+      zones += other.place.zone == path.place.zone ? 1 : 0;
+    }
+    const std::tuple cost{shunned && !is_spare, machines, zones, shunned};
+    if (best == nullptr || cost < least) std::tie(best, least) = std::pair{&path, cost};
+  }
+  return best;
+}
+
 void Paths::choose_live_paths() {
   PathSet live = 0;
   PathSet good = 0;
   const auto take_those = [&](const auto& condition) {
-    for (const std::size_t place : order_) {
-      if (std::popcount(live) < required_ && condition(paths_[place])) live |= bit_of(paths_[place]);
-    }
+    if (std::popcount(live) >= required_) return;
+    PathSet fit = 0;
+    for (const std::size_t place : order_) fit |= condition(paths_[place]) ? bit_of(paths_[place]) : 0;
+    while (std::popcount(live) < required_ && (fit & ~live) != 0) live |= bit_of(*best_of(fit & ~live, live));
   };
   for (Path& path : paths_) {
     const bool is_good = path.health(clock_) == Health::good;
@@ -336,23 +444,14 @@ void Paths::dial_wanted_paths() {
   };
   int found = 0;
   int given_up = 0;  // Paths that are open, and bad for too long.
-  std::array<std::size_t, paths_max> places{};
-  const std::span order(places.begin(), std::ranges::copy(order_, places.begin()).out);
-  const auto shunned =
-      std::ranges::find_if(order, [&](std::size_t place) { return is_shunned(paths_[place]); });
-  if (shunned != order.end()) std::rotate(shunned, shunned + 1, order.end());
-  for (const std::size_t place : order) {
-    Path& path = paths_[place];
-    if (found >= required_ + (required_ == 1 && clock_ < spare_wanted_until_ ? 1 : 0) && !path.live) {
-      if (!path.surplus_since) path.surplus_since = clock_;
-      if (path.phase != Phase::idle && clock_ - *path.surplus_since > surplus_linger) hang_up(path);
-      continue;
-    }
+  const int wanted = required_ + (required_ == 1 && clock_ < spare_wanted_until_ ? 1 : 0);
+  PathSet rest = 0, counted = 0;
+  for (const std::size_t place : order_) rest |= bit_of(paths_[place]);
+  while (Path* next = best_of(found < wanted ? rest : rest & live_paths_, counted)) {
+    Path& path = *next;
+    rest &= ~bit_of(path);
     path.surplus_since.reset();
-    if (path.phase == Phase::idle && clock_ >= path.redial_at) {
-      enter(path, Phase::dialling);
-      links_.dial(path.concentrator);
-    }
+    path.phase == Phase::standing_by ? greet(path) : dial_if_due(path);
     const bool hopeful = (path.phase == Phase::dialling || path.phase == Phase::greeting) &&
                          (path.failures == 0 || path.refused) &&
                          clock_ - path.phase_since < (required_ > 1 ? dial_patience : lone_dial_patience);
@@ -360,9 +459,47 @@ void Paths::dial_wanted_paths() {
     if (hopeful || health == Health::good || is_excused(path, health)) {
       // One spare is enough to learn whether the trouble is everyone's.
       found = shared_trouble && given_up >= required_ ? required_ : found + 1;
+      counted |= bit_of(path);
     } else if (path.phase == Phase::open) {
       ++given_up;
     }
+  }
+  tend_spares(rest);
+}
+
+void Paths::dial_if_due(Path& path) {
+  if (path.phase != Phase::idle || clock_ < path.redial_at) return;
+  enter(path, Phase::dialling);
+  links_.dial(path.concentrator);
+}
+
+// Keeps the best that works standing by, and hangs up on the rest. It shakes hands only while all is well.
+void Paths::tend_spares(PathSet unused) {
+  const auto thrives = [&](const Path& path) { return path.live && path.is_thriving(clock_); };
+  const bool is_well = std::ranges::count_if(paths_, thrives) >= required_;
+  has_been_well_ |= is_well;
+  const bool is_cut_off = has_been_well_ && live_paths_ == 0;
+  if (!is_well) settled_at_ = std::max(settled_at_, clock_ + (is_cut_off ? standby_delay_after_outage : 0s));
+  bool has_one = !spare_delay_;
+  while (Path* next = best_of(unused, live_paths_, true)) {
+    Path& path = *next;
+    unused &= ~bit_of(path);
+    if (!path.surplus_since) path.surplus_since = clock_;
+    const bool has_lingered = clock_ - *path.surplus_since > surplus_linger;
+    if (has_one) {
+      if (path.phase != Phase::idle && has_lingered) hang_up(path);
+      continue;
+    }
+    if (clock_ - settled_at_ >= *spare_delay_) dial_if_due(path);
+    if (path.phase == Phase::open && !path.asked_to_stand_by && (path.in_flight.empty() || has_lingered))
+      ask_to_stand_by(path);
+    // One of an earlier release stays open, and so is as ready.
+    has_one =
+        path.phase == Phase::open ? path.health(clock_) <= Health::not_saving
+        : path.phase == Phase::standing_by
+            ? path.state <= wire::ConcentratorState::not_saving &&
+                  clock_ - path.asked_to_stand_by.value_or(clock_) < standby_answer_time
+            : path.failures == 0 && (path.phase == Phase::idle || clock_ - path.phase_since < dial_patience);
   }
 }
 

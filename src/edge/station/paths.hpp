@@ -3,6 +3,7 @@
 #include <random>
 
 #include "station/path.hpp"
+#include "station/roll_call.hpp"
 #include "station/sender.hpp"
 
 namespace meridian::station {
@@ -15,6 +16,7 @@ class Paths {
   class Owner {
    public:
     virtual ~Owner() = default;
+    virtual void on_greeted(const Path& path) = 0;  // The hello has just been sent.
     virtual void on_connection_lost(const Path& path) = 0;
     virtual void on_path_removed(const Path& path) = 0;
     // The only live path may have passed nothing on for a while.
@@ -33,7 +35,13 @@ class Paths {
   void on_dial_queued(NodeId concentrator);
   void on_connected(NodeId concentrator);
   void on_disconnected(NodeId concentrator);
-  void on_receipt(Path& path, wire::ConcentratorState state);
+  void on_receipt(Instant now, Path& path, wire::ConcentratorState state);
+  void on_echo(Instant now, Path& path);
+  void on_standby(Instant now, Path& path, wire::ConcentratorState state);
+  // Before each live frame, as ticks are too far apart for it.
+  void call_the_roll_if_due(Instant now) {
+    if (roll_call_.is_due(fine_clock(now))) call_the_roll(now);
+  }
 
   void prefetch(Depth depth) const;
   Path* find(NodeId concentrator);
@@ -56,6 +64,10 @@ class Paths {
 
  private:
   void enter(Path& path, Path::Phase phase) const;
+  void greet(Path& path);
+  void ask_to_stand_by(Path& path);
+  void call_the_roll(Instant now);
+  [[nodiscard]] Path* best_of(PathSet candidates, PathSet beside, bool is_spare = false);
   void forget_connection(Path& path);
   void hang_up(Path& path);
   void back_off(Path& path);
@@ -68,6 +80,8 @@ class Paths {
   void renew_one_path();
   void choose_live_paths();
   void dial_wanted_paths();
+  void dial_if_due(Path& path);
+  void tend_spares(PathSet unused);
 
   Links& links_;
   Owner& owner_;
@@ -80,6 +94,10 @@ class Paths {
   int required_ = 1;
   StationId station_ = 0;
   Duration spare_wanted_until_{};
+  std::optional<Duration> spare_delay_;  // If it keeps one ready: how long after its paths have become good.
+  Duration settled_at_{};
+  bool has_been_well_ = false;
+  RollCall roll_call_;
   PathSet good_paths_ = 0;
   PathSet live_paths_ = 0;
   Duration clock_{};

@@ -119,10 +119,8 @@ class Sender::State final : Paths::Owner {
     if (paths_.clock() >= audit_due_) audit_ ? close_audit({}) : begin_audit();
   }
 
-  void on_connected(NodeId concentrator) {
-    paths_.on_connected(concentrator);
-    const Path* path = paths_.find(concentrator);
-    if (path == nullptr || path->phase != Path::Phase::greeting) return;
+  void on_greeted(const Path& path) override {
+    const NodeId concentrator = path.concentrator;
     offer_all_again();
     if (clock_) links_.send(concentrator, encode(wire::LinkWish{wire::link_offer_of_timing}));
     links_.send(concentrator, encode(wire::LinkWish{wire::link_offer_of_vouchers}));
@@ -132,6 +130,7 @@ class Sender::State final : Paths::Owner {
   void submit(Instant now, Slot slot, ByteView frame, ByteView proof, bool live,
               const std::optional<Birth>& birth) {
     MERIDIAN_CHECK(config_.has_value());
+    paths_.call_the_roll_if_due(now);
     const Sequence sequence = spool_.end();
     progress_.add(sequence, {});
     ++unsettled_;
@@ -147,12 +146,11 @@ class Sender::State final : Paths::Owner {
   void on_message(Instant now, NodeId concentrator, ByteView message) {
     Path* path = paths_.find(concentrator);
     if (path == nullptr || path->phase < Path::Phase::greeting) return;
-    if (message.size() == 1 && message[0] == wire::LinkProbe::kind) {
-      path->datagrams_work = datagrams_;
-      path->datagrams_lost = 0;
-      return;
-    }
+    if (message.size() == 1 && message[0] == wire::LinkProbe::kind) return paths_.on_echo(now, *path);
     try {
+      if (kind_of(message) == wire::LinkStandby::kind)
+        return paths_.on_standby(now, *path, decode<wire::LinkStandby>(message).state);
+      if (path->phase == Path::Phase::standing_by) return;
       if (kind_of(message) == wire::LinkClockWanted::kind && clock_)
         return on_clock_wanted(*path, decode<wire::LinkClockWanted>(message).now);
       if (kind_of(message) == wire::LinkVouched::kind)
@@ -172,7 +170,7 @@ class Sender::State final : Paths::Owner {
       paths_.on_disconnected(concentrator);
       return;
     }
-    paths_.on_receipt(*path, receipt_.state);
+    paths_.on_receipt(now, *path, receipt_.state);
     read_receipt(now, *path);
     if (may_resend_on(*path)) use_credit(now, *path, receipt_.resend_credit);
     release_settled(now);
@@ -685,7 +683,9 @@ bool Sender::has_backfill_credit() const {
 }
 void Sender::on_tick(Instant now) { state_->on_tick(now); }
 void Sender::on_dial_queued(NodeId concentrator) { state_->paths().on_dial_queued(concentrator); }
-void Sender::on_connected(Instant /*now*/, NodeId concentrator) { state_->on_connected(concentrator); }
+void Sender::on_connected(Instant /*now*/, NodeId concentrator) {
+  state_->paths().on_connected(concentrator);
+}
 void Sender::on_disconnected(Instant /*now*/, NodeId concentrator) {
   state_->paths().on_disconnected(concentrator);
 }

@@ -31,10 +31,19 @@ class Links {
   }
 };
 
+// Where a concentrator runs. Equal numbers are the same zone, or the same machine.
+struct Place {
+  int zone = 0, machine = 0;
+
+  bool operator==(const Place&) const = default;
+};
+
 struct Route {
   std::vector<NodeId> concentrators;  // Best first; at most 16 count.
   int paths = 2;
   StationId station = 0;
+  std::vector<Place> places;  // Of those concentrators. Without them no spare is kept ready.
+  Duration spare_spread{};    // A fleet's stations dial their spares over this long.
 
   bool operator==(const Route&) const = default;
 };

@@ -12,6 +12,8 @@ constexpr Duration retry_interval = 100ms;
 constexpr Duration stall_least = 1200ms;
 // After a power cut, how long four replicas wait for the fifth, whose disk may know more than theirs.
 constexpr Duration straggler_wait = 2s;
+// A start of most replicas reads four disks, and so at least one of any two.
+constexpr int disks_beside_memories = 2;
 // The rest of a boot id counts starts. These tell apart two starts that read the same count.
 constexpr int boot_random_bits = 24;
 
@@ -96,8 +98,9 @@ void Fence::set_stores(std::vector<std::vector<NodeId>> shards) {
 
 bool Fence::are_most_stores(const std::function<bool(node::Peer)>& counts) const {
   return !shards_.empty() && std::ranges::all_of(shards_, [&](const std::vector<NodeId>& shard) {
-    return std::ranges::count_if(shard, [&](NodeId store) { return counts({Role::store, store}); }) >=
-           majority;
+    return std::ranges::count_if(shard, [&](NodeId store) {
+             return counts({Role::store, store});
+           }) >= majority;
   });
 }
 
@@ -115,6 +118,7 @@ void Fence::on_noted(Seat from, const Witnessed& answer) {
   const Slot before = horizon_by(notes_);
   notes_[from] = answer;
   try_to_settle();
+  raise_horizon();
   if (const Slot noted = horizon_by(notes_); noted > std::max(before, horizon_)) ask_stores(noted);
 }
 
@@ -263,18 +267,20 @@ void Fence::try_to_settle() {
   send_claims();
 }
 
-Slot Fence::horizon_by(const Answers& answers) const {
+Slot Fence::horizon_by(const Answers& answers, int witnesses) const {
   BySeat<Slot> witnessed{};
   for (Seat seat = 0; seat < replica_count; ++seat) {
     if (counts(seat, answers) && answers[seat]->settled) witnessed[seat] = answers[seat]->claim.horizon;
   }
   std::ranges::sort(witnessed, std::greater{});
-  return witnessed[majority - 1];
+  return witnessed[witnesses - 1];
 }
 
 void Fence::raise_horizon() {
+  if (!settled_) return;
+  horizon_ = std::max(horizon_, std::min(horizon_by(notes_), horizon_by(answers_, disks_beside_memories)));
   const Slot synced = horizon_by(answers_);
-  if (!settled_ || synced <= synced_horizon_) return;
+  if (synced <= synced_horizon_) return;
   horizon_ = std::max(horizon_, synced_horizon_ = synced);
   // A slow disk's answers may keep coming, each too late.
   if (synced >= claim_.horizon - rate_.slots_in(renewal_interval)) synced_at_ = watch_.steady();

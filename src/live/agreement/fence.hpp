@@ -18,8 +18,9 @@ namespace meridian::agreement {
 // 3. The floor never falls, so votes that were forgotten are never cast again.
 //
 // models/agreement.pml checks the three together. They rest on what the three witnesses remember, and the
-// disks serve only when most replicas start together. So while those stall, three witnesses' memories and
-// three stores' disks take their place, and such a start reads the stores too.
+// disks serve only when most replicas start together. So while disks stall, three witnesses' memories will
+// do, beside the disks of two replicas or of three stores. Such a start reads four replicas' disks, and the
+// stores too. models/power_cut.pml checks that two are enough.
 class Fence {
  public:
   Fence(node::Host& host, const Seats& seats, const Peers& peers, const Stopwatch& watch, SlotRate rate);
@@ -72,7 +73,7 @@ class Fence {
   void save_and_answer();
   bool take_in(const Witnessed& answer);  // False unless it answers this life.
   [[nodiscard]] bool counts(Seat seat, const Answers& answers) const;
-  [[nodiscard]] Slot horizon_by(const Answers& answers) const;
+  [[nodiscard]] Slot horizon_by(const Answers& answers, int witnesses = majority) const;
   bool disks_have_stalled();
   void ask_stores(Slot horizon);
   bool cover_what_disks_may_lack();  // False if it can't yet.

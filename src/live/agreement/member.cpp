@@ -138,7 +138,7 @@ void Member::update_health() {
   health_.horizon = fence_.horizon();
   const bool voting = !is_suspended_ && peers_.hears_majority() && fence_.covers(slot_at(0s));
   if (std::exchange(health_.voting, voting) && !voting && !is_suspended_) {
-    log::warn("stopped voting: {}", peers_.hears_majority() ? "three disks have not synced its horizon"
+    log::warn("stopped voting: {}", peers_.hears_majority() ? "too few disks have synced its horizon"
                                                             : "it hears no majority of replicas");
   }
   peers_.set_own_health(health_);

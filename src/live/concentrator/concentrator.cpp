@@ -101,11 +101,7 @@ class Concentrator final : public node::Node {
     linked_nodes_.erase(peer);
     if (peer.role == Role::estimator) feed_.on_link_down(peer.id);
     if (peer.role == Role::estimator && devices_) devices_->votes().forget(peer.id);
-    if (Station* station = peer.role == Role::station ? find(peer.id) : nullptr;
-        station != nullptr && station->link) {
-      station->link.reset();
-      station->note_gone();
-    }
+    if (Station* station = peer.role == Role::station ? find(peer.id) : nullptr) end_link(*station, false);
     intake_.taps().on_link_down(peer);
     intake_.replicator().on_link_down(now, peer);
   }
@@ -336,7 +332,7 @@ class Concentrator final : public node::Node {
         station->signing = listed_[station->id];
         return false;
       }
-      if (station->link) host_.disconnect({Role::station, station->id});
+      if (station->link || station->stands_by) host_.disconnect({Role::station, station->id});
       by_id_[station->id] = nullptr;
       feed_.forget(station->id);
       return true;
@@ -360,6 +356,20 @@ class Concentrator final : public node::Node {
     });
   }
 
+  static void end_link(Station& station, bool stands_by) {
+    if (station.link) station.note_gone();
+    station.link.reset();
+    station.stands_by = stands_by;
+  }
+
+  void stand_by(Instant now, Station& station) {
+    if (station.link && !station.pay_for_configuration())
+      throw Malformed("station {} begins its link anew too often", station.id);
+    if (station.link || station.pay_for_extra_frame(1))
+      host_.send({Role::station, station.id}, wire::LinkStandby{state_for(station, now)});
+    end_link(station, true);
+  }
+
   void on_station_message(Instant now, StationId id, ByteView message) {
     Station* station = admit(id);
     if (station == nullptr) throw Malformed("station {} doesn't list this concentrator", id);
@@ -369,12 +379,18 @@ class Concentrator final : public node::Node {
       if (version != wire::link_version)
         throw Malformed("station {} speaks version {} of the link", id, version);
       station->link.emplace(host_, id, ++links_made_);
+      station->stands_by = false;
       witness_.on_hello(id);
       begin_interval(*station, now);
       station->publish_metrics(host_);
       station->link->send_receipt();
-    } else if (!station->link) {
+    } else if (!station->link && !station->stands_by) {
       throw Malformed("station {} didn't begin with a hello", id);
+    } else if (kind == wire::LinkWish::kind &&
+               decode<wire::LinkWish>(message).frames == wire::link_wish_to_stand_by) {
+      stand_by(now, *station);
+    } else if (station->stands_by) {
+      return;  // It was sent before the station knew.
     } else if (kind == wire::LinkProbe::kind) {
       if (station->pay_for_extra_frame(1))
         host_.send_datagram({Role::station, id}, encode(wire::LinkProbe{}));
@@ -513,10 +529,13 @@ class Concentrator final : public node::Node {
 
   void begin_interval(Station& station, Instant now) {
     station.top_up(station.link ? station.link->resends.credit : 0);
-    if (station.link)
-      station.link->begin_interval(state(
-          feed_.reaches_a_cell_of(station.id, now),
-          intake_.replicator().can_save(station.id) && !intake_.saver().tempo().is_behind_with_saving()));
+    if (station.link) station.link->begin_interval(state_for(station, now));
+  }
+
+  [[nodiscard]] ConcentratorState state_for(const Station& station, Instant now) {
+    return state(
+        feed_.reaches_a_cell_of(station.id, now),
+        intake_.replicator().can_save(station.id) && !intake_.saver().tempo().is_behind_with_saving());
   }
 
   [[nodiscard]] ConcentratorState state(bool forwarding, bool saving) const {

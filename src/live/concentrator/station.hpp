@@ -86,6 +86,7 @@ class Station {
   StationId id;
   grid::Signing signing = grid::Signing::none;
   std::optional<StationLink> link;
+  bool stands_by = false;                    // It has a connection, and no link until its next hello.
   std::optional<wire::ConfigTag> announced;  // To the estimators, last.
   int frames_held = 0;                       // From its links, on their way to the stores.
   bool is_plain = false;                     // It has been read as a plain device.

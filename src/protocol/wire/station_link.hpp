@@ -22,6 +22,8 @@ constexpr std::uint16_t link_offer_of_timing = 0xFFFF;
 constexpr std::uint16_t link_urgent_wish = 0xFFFE;
 // Like the offer of timing: the station wants its audits answered with the stores' signatures.
 constexpr std::uint16_t link_offer_of_vouchers = 0xFFFD;
+// And likewise: the station keeps this connection only as a spare. See LinkStandby.
+constexpr std::uint16_t link_wish_to_stand_by = 0xFFFC;
 
 // A station numbers its frames. The numbers mean something only within one connection.
 using Sequence = std::uint64_t;
@@ -122,6 +124,14 @@ enum class ConcentratorState : std::uint8_t {
   not_saving,      // It reaches too few stores.
   not_forwarding,  // It reaches too few estimators.
   draining,
+};
+
+// The answer to each link_wish_to_stand_by, from release 0.6. The concentrator has forgotten the hello and
+// all since. Until the next hello it sends nothing unasked, and ignores all but that wish.
+struct LinkStandby {
+  static constexpr std::uint8_t kind = 0x7B;
+  ConcentratorState state{};
+  MERIDIAN_FIELDS(state)
 };
 
 // Concentrator to station. Each receipt repeats the latest ranges, so losing one costs nothing.

@@ -28,6 +28,7 @@ class SimulatedStation final : public Client, station::Links {
   void on_wake(Instant now) override;
 
   void open_branch(grid::BranchIndex branch) { device_.open_branch = branch; }
+  [[nodiscard]] std::vector<NodeId> live_paths() const { return sender_.live_paths(); }
 
   bool forges_first = false;  // A frame with other values and the genuine proof goes before each genuine one.
   enum class Chain : std::uint8_t { right, wrong, none } chain = Chain::right;  // Between its signatures.

@@ -55,8 +55,10 @@ site::SitePtr make_site(std::uint64_t seed, const Layout& layout) {
                                 .seed = seed};
   if (layout.cells == 1) {
     const auto site = std::make_shared<site::Site>(site::make_in_memory(
-        model, settings, {.concentrators = layout.concentrators, .stores = layout.stores}));
+        model, settings,
+        {.concentrators = layout.concentrators, .stores = layout.stores, .gateways = layout.gateways}));
     site->release = layout.release;
+    if (layout.edit_site) layout.edit_site(*site);
     return site;
   }
 

@@ -18,6 +18,7 @@ struct Layout {
   int paths = 2;
   int concentrators = 3;  // Of a site of one cell.
   int stores = 5;
+  int gateways = 2;  // Of a site of one cell.
   Duration retention{0};
   site::Release release = site::Release::current;
   int cells = 1;   // Equal arcs of the ring. With its halo each lacks some stations if it has over 12.
@@ -27,6 +28,7 @@ struct Layout {
   // For plain devices. A station that is given an address has no machine of its own.
   std::function<void(grid::Model&)> edit_model;
   std::function<concentrator::Surroundings(SimulatedHost&)> surround;
+  std::function<void(site::Site&)> edit_site;  // Of one cell.
 };
 
 // Runs of cells and of shards, as even as can be.
