@@ -121,6 +121,12 @@ std::size_t Socket::unsent_bytes() const {
   return bytes;
 }
 
+std::size_t Socket::unacknowledged_bytes() const {
+  int bytes = 0;
+  ioctl(descriptor_, SIOCOUTQ, &bytes);
+  return bytes;
+}
+
 std::size_t Socket::unread_bytes() const {
   int bytes = 0;
   ioctl(descriptor_, SIOCINQ, &bytes);

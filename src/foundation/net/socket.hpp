@@ -54,7 +54,8 @@ class Socket {
   // sent, so the sender sees a backlog in time to choose what goes next.
   void hold_little_unsent() const;
   [[nodiscard]] std::size_t unsent_bytes() const;  // That wait in the kernel for the network to have room.
-  [[nodiscard]] std::size_t unread_bytes() const;  // Of a TCP connection.
+  [[nodiscard]] std::size_t unacknowledged_bytes() const;  // Those, and all that are on their way.
+  [[nodiscard]] std::size_t unread_bytes() const;          // Of a TCP connection.
   [[nodiscard]] std::size_t receiving_room_bytes() const;
   // Whether the other machine is overdue with an acknowledgement, and has given none for this long.
   [[nodiscard]] bool is_unanswered_for(Duration span) const;

@@ -209,7 +209,8 @@ Instant Merger::release(Instant now, bool may_give_up, const std::function<std::
     for (const CellId cell : cells) {
       if (waiting_.contains({*next_slot_, 1, cell})) continue;
       if (const auto skips = skips_due(cell); !skips.empty()) {
-        if (!is_past && now < deadline - lone_skip_lead && skips.size() < sources(*next_slot_))
+        if (!is_past && now < deadline - lone_skip_lead && skips.size() < sources(*next_slot_) &&
+            skips.front()->reason != narrow_link)
           return deadline - lone_skip_lead;
         skipped.push_back({.cell = cell, .by = skips.front()->by, .skip_reason = skips.front()->reason});
       } else if (may_give_up && now >= deadline - own_skip_lead) {

@@ -10,6 +10,8 @@ namespace meridian::client {
 
 // The reason of a skip that every gateway gives alike.
 inline constexpr const char* overloaded = "the estimators are overloaded";
+// And of one that makes way for the next estimate, so that nothing is gained by asking elsewhere.
+inline constexpr const char* narrow_link = "the subscriber's link is too narrow";
 
 using Numbers = std::shared_ptr<const std::vector<std::int32_t>>;
 

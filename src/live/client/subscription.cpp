@@ -359,7 +359,8 @@ class Subscription::Links {
     std::ignore = checked_time_of(message.skip.slot);
     if (message.skip.until_slot > 0) note_reading(message.skip.until_slot - 1);
     // This gateway hears the estimators, and to try others would only add handshakes to their trouble.
-    if (message.skip.reason == overloaded && is_fresh(message.skip.slot)) note_news(link);
+    const bool is_on_purpose = message.skip.reason == overloaded || message.skip.reason == narrow_link;
+    if (is_on_purpose && is_fresh(message.skip.slot)) note_news(link);
     merger_.add(link.gateway.name, std::move(message.skip), message.cell);
     advance();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/link_width.hpp"
 #include "net/mailbox.hpp"
 #include "node/node.hpp"
 
@@ -31,6 +32,7 @@ class Outlet {
     for (const SharedBytes& message : gathered_)
       local_ ? local_->to_client->post(message, message->size()) : host_->send_shared(peer_, message);
     gathered_.clear();
+    sent_bytes_ += gathered_bytes_;
     gathered_bytes_ = 0;
   }
 
@@ -45,6 +47,14 @@ class Outlet {
   [[nodiscard]] std::size_t unsent_bytes() const {
     return local_ ? queued_bytes() : host_->unsent_bytes(peer_);
   }
+
+  // As in LinkWidth.
+  bool admits(Instant timestamp, Duration deadline) {
+    return local_ ||
+           width_.admits(timestamp, {host_->loop_time(), deadline, sent_bytes_ + gathered_bytes_,
+                                     [this] { return host_->undelivered_bytes(peer_) + gathered_bytes_; }});
+  }
+  [[nodiscard]] bool is_narrow() const { return width_.is_narrow(); }
 
   void hang_up() const {
     if (!local_) return host_->disconnect(peer_);
@@ -61,6 +71,8 @@ class Outlet {
   std::optional<net::LocalLink> local_;
   std::vector<SharedBytes> gathered_;
   std::size_t gathered_bytes_ = 0;
+  std::uint64_t sent_bytes_ = 0;
+  LinkWidth width_;
   bool is_gathering_ = false, is_muted_ = false;
 };
 

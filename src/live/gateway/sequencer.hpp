@@ -11,6 +11,7 @@ namespace meridian::gateway {
 
 inline constexpr const char* unreadable = "this gateway can't read the estimate";
 inline constexpr const char* no_majority = "no majority of estimators reachable";
+using client::narrow_link;
 using client::overloaded;
 inline constexpr const char* too_slow = "the subscriber read too slowly";
 inline constexpr const char* too_old = "it is older than what this gateway holds";

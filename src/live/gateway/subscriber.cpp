@@ -276,7 +276,12 @@ bool Subscriber::has_room() const {
   return outlet_.queued_bytes() < queued_bytes_max * current_->cells.size();
 }
 
-bool Subscriber::is_idle() const { return outlet_.unsent_bytes() <= idle_bytes_max; }
+bool Subscriber::admits(Slot slot) {
+  const site::Settings& settings = holdings_.site->settings;
+  return outlet_.admits(settings.rate.time_of(slot), settings.deadline);
+}
+
+bool Subscriber::is_idle() const { return !outlet_.is_narrow() && outlet_.unsent_bytes() <= idle_bytes_max; }
 
 void Subscriber::tell_of_model(CellId cell, Slot slot, const Known& known) {
   const bool is_wanted = known.plan->cells.contains(cell);
@@ -316,7 +321,8 @@ void Subscriber::send_preview(const Publication& proposal) {
   const auto known = std::ranges::find(known_, proposal.catalogue(), &Known::catalogue);
   if (!takes_previews_ || takes_many_cells() || cursor == cursors_.end() ||
       !cursor->second.awaits(proposal.slot()) || known == known_.end() ||
-      !known->plan->cells.contains(proposal.cell()) || !proposal.is_compact() || !has_room()) {
+      !known->plan->cells.contains(proposal.cell()) || !proposal.is_compact() || !has_room() ||
+      outlet_.is_narrow()) {
     return;
   }
   // One packet gains nothing by going ahead, and its confirmation would be a second write.

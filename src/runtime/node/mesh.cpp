@@ -134,6 +134,12 @@ std::size_t Mesh::unsent_bytes(Peer to) const {
   return link->stream->queued_bytes() + link->stream->socket().unsent_bytes();
 }
 
+std::size_t Mesh::undelivered_bytes(Peer to) const {
+  const Link* link = find(to);
+  if (link == nullptr || !link->stream->is_open()) return 0;
+  return link->stream->queued_bytes() + link->stream->socket().unacknowledged_bytes();
+}
+
 const Identity* Mesh::identity_of(Peer peer) const {
   const auto found = up_.find(peer);
   return found != up_.end() && !found->second->suspect_since ? &found->second->stream->peer() : nullptr;

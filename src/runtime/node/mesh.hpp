@@ -44,6 +44,7 @@ class Mesh {
   bool send_datagram(Peer to, ByteView message);
   [[nodiscard]] std::size_t queued_bytes(Peer to) const;
   [[nodiscard]] std::size_t unsent_bytes(Peer to) const;
+  [[nodiscard]] std::size_t undelivered_bytes(Peer to) const;
   void note_stations_time(StationsTime time) { clock_.note(time); }
   [[nodiscard]] bool time_has_witness() const { return clock_.has_witness(); }
   [[nodiscard]] bool time_is_proven() const { return clock_.is_proven(); }

@@ -82,6 +82,8 @@ class Host {
   [[nodiscard]] virtual std::size_t queued_bytes(Peer to) const = 0;
   // The same, with what this machine's kernel holds and has yet to send. It costs a system call.
   [[nodiscard]] virtual std::size_t unsent_bytes(Peer to) const { return queued_bytes(to); }
+  // And with what the network holds.
+  [[nodiscard]] virtual std::size_t undelivered_bytes(Peer to) const { return queued_bytes(to); }
   virtual void disconnect(Peer peer) = 0;
   // To a station: as a sealed datagram if it has sent one, so it may be lost or overtaken. A station's own
   // datagrams come to on_message like any other message.

@@ -85,6 +85,7 @@ class ProcessHost final : public Host {
   bool send_datagram(Peer to, ByteView message) override { return mesh_.send_datagram(to, message); }
   [[nodiscard]] std::size_t queued_bytes(Peer to) const override { return mesh_.queued_bytes(to); }
   [[nodiscard]] std::size_t unsent_bytes(Peer to) const override { return mesh_.unsent_bytes(to); }
+  [[nodiscard]] std::size_t undelivered_bytes(Peer to) const override { return mesh_.undelivered_bytes(to); }
   void note_stations_time(StationsTime time) override { mesh_.note_stations_time(time); }
   [[nodiscard]] bool time_has_witness() const override { return mesh_.time_has_witness(); }
   [[nodiscard]] bool time_is_proven() const override { return mesh_.time_is_proven(); }
@@ -121,7 +122,8 @@ class ProcessHost final : public Host {
     Precedence precedence = priority == Priority::normal ? Precedence::ordinary : Precedence::background;
     if (priority == Priority::live)
       precedence = precedence_ == Precedence::delivering ? Precedence::solving : precedence_;
-    return workers_.emplace_back(loop_, [this] { return mesh_.now(); }, name, threads, precedence);
+    return workers_.emplace_back(
+        loop_, [this] { return mesh_.now(); }, name, threads, precedence);
   }
 
   std::uint64_t random() override {

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "base/time.hpp"
+
+namespace meridian::gateway {
+
+// On a link that is too narrow for its feed, every estimate would come after its deadline. This finds such a
+// link out, and then admits only the timestamps that will get through in time. A link that has only stalled,
+// or is catching up, gets them all.
+class LinkWidth {
+ public:
+  struct View {
+    Instant now;
+    Duration deadline{};
+    std::uint64_t sent_bytes = 0;                    // So far.
+    std::function<std::size_t()> undelivered_bytes;  // Of those. It costs a system call.
+  };
+
+  // For each first version, in the order of sending. All cells of a timestamp get one answer.
+  bool admits(Instant timestamp, const View& link);
+  [[nodiscard]] bool is_narrow() const { return bytes_per_second_ > 0; }
+
+ private:
+  struct Offer {
+    Instant timestamp;
+    std::uint64_t sent_before = 0;
+    bool is_admitted = true;
+  };
+
+  void look(const View& link);
+  [[nodiscard]] bool would_be_in_time(Instant timestamp, const View& link) const;
+
+  std::deque<Offer> offers_;  // From the oldest that may not have been delivered.
+  std::size_t record_bytes_ = 0;
+  Instant looked_at_, shed_at_;
+  std::uint64_t delivered_bytes_ = 0;  // By then.
+  Duration lag_{};                     // Likewise.
+  int looks_behind_ = 0;               // In a row.
+  double bytes_per_second_ = 0;        // Only of a narrow link.
+};
+
+}  // namespace meridian::gateway
