@@ -36,16 +36,16 @@ void LinkWidth::look(const View& link) {
   delivered_bytes_ = delivered;
   auto oldest = std::ranges::upper_bound(offers_, delivered, {}, &Offer::sent_before);
   if (oldest != offers_.begin()) --oldest;
-  const Duration lag = delivered < link.sent_bytes ? link.now - oldest->timestamp : 0us;
+  const Duration lag = delivered < link.sent_bytes ? link.newest - oldest->timestamp : 0us;
   offers_.erase(offers_.begin(),
                 std::min(oldest, offers_.end() - std::min(offers_.size(), offers_kept_least)));
 
   const bool is_gaining = lag < std::exchange(lag_, lag);
-  looks_behind_ = lag > link.deadline && rate > 0 && !is_gaining ? looks_behind_ + 1 : 0;
+  looks_behind_ = lag > link.deadline * 3 / 4 && rate > 0 && !is_gaining ? looks_behind_ + 1 : 0;
   if (!is_narrow() && looks_behind_ < looks_behind_for_narrow) return;
   if (!is_narrow()) shed_at_ = link.now;
   // A link that isn't kept full carries less than it could.
-  if (rate > bytes_per_second_ || (rate > 0 && lag > link.deadline * 3 / 4)) bytes_per_second_ = rate;
+  if (rate > bytes_per_second_ || (rate > 0 && lag > link.deadline / 2)) bytes_per_second_ = rate;
   if (std::chrono::abs(link.now - shed_at_) > narrow_until_spared_for) bytes_per_second_ = 0;
 }
 

@@ -14,6 +14,7 @@ class LinkWidth {
  public:
   struct View {
     Instant now;
+    Instant newest;  // The last timestamp that the gateway has released.
     Duration deadline{};
     std::uint64_t sent_bytes = 0;                    // So far.
     std::function<std::size_t()> undelivered_bytes;  // Of those. It costs a system call.
@@ -37,7 +38,7 @@ class LinkWidth {
   std::size_t record_bytes_ = 0;
   Instant looked_at_, shed_at_;
   std::uint64_t delivered_bytes_ = 0;  // By then.
-  Duration lag_{};                     // Likewise.
+  Duration lag_{};                     // Likewise: how far the link was behind the gateway.
   int looks_behind_ = 0;               // In a row.
   double bytes_per_second_ = 0;        // Only of a narrow link.
 };

@@ -49,9 +49,9 @@ class Outlet {
   }
 
   // As in LinkWidth.
-  bool admits(Instant timestamp, Duration deadline) {
+  bool admits(Instant timestamp, Instant newest, Duration deadline) {
     return local_ ||
-           width_.admits(timestamp, {host_->loop_time(), deadline, sent_bytes_ + gathered_bytes_,
+           width_.admits(timestamp, {host_->loop_time(), newest, deadline, sent_bytes_ + gathered_bytes_,
                                      [this] { return host_->undelivered_bytes(peer_) + gathered_bytes_; }});
   }
   [[nodiscard]] bool is_narrow() const { return width_.is_narrow(); }

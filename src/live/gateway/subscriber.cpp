@@ -276,9 +276,9 @@ bool Subscriber::has_room() const {
   return outlet_.queued_bytes() < queued_bytes_max * current_->cells.size();
 }
 
-bool Subscriber::admits(Slot slot) {
+bool Subscriber::admits(Slot slot, Slot newest) {
   const site::Settings& settings = holdings_.site->settings;
-  return outlet_.admits(settings.rate.time_of(slot), settings.deadline);
+  return outlet_.admits(settings.rate.time_of(slot), settings.rate.time_of(newest), settings.deadline);
 }
 
 bool Subscriber::is_idle() const { return !outlet_.is_narrow() && outlet_.unsent_bytes() <= idle_bytes_max; }

@@ -69,7 +69,7 @@ class Subscriber final : private Cursor::Sink {
   };
 
   [[nodiscard]] bool has_room() const override;
-  bool admits(Slot slot) override;
+  bool admits(Slot slot, Slot newest) override;
   bool send(const Publication& estimate, wire::Mark mark) override;
   void send_skip(CellId cell, Slot slot, Slot until_slot, const char* reason) override;
   [[nodiscard]] bool is_idle() const override;

@@ -1,4 +1,4 @@
-"""Open bugs of records that wait in a gateway."""
+"""A subscriber whose link is too narrow for its feed."""
 
 import subprocess
 import time
