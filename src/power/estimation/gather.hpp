@@ -7,6 +7,15 @@
 
 namespace meridian::estimation {
 
+// Runs these on the team's threads. They start in this order, so the longest should come first.
+template <class... Tasks>
+void side_by_side(Team& team, const Tasks&... tasks) {
+  team.run(sizeof...(tasks), [&](int number) {
+    int next = 0;
+    ((next++ == number ? void(tasks()) : void()), ...);
+  });
+}
+
 // Calls examine(index, list) for each index below `size`, on the team's threads. `found` gets what they add
 // to their lists, in the order of the indices.
 template <class Item, class Examine>
@@ -37,6 +46,12 @@ class Sieve {
     items_[kept_] = item;
     kept_ += keep ? 1 : 0;
   }
+  // For a tight loop, which writes up to so many items there, and then says how many it keeps.
+  [[nodiscard]] Item* room_for(std::size_t count) {
+    if (kept_ + count > items_.size()) items_.resize(2 * kept_ + count);
+    return items_.data() + kept_;
+  }
+  void keep_up_to(const Item* end) { kept_ = end - items_.data(); }
   [[nodiscard]] std::span<Item> kept() { return std::span(items_).first(kept_); }
   [[nodiscard]] std::span<const Item> kept() const { return std::span(items_).first(kept_); }
 

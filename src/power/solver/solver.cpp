@@ -51,8 +51,11 @@ struct Solver::Parts {
   std::optional<NormalEquations> usual_equations;  // Without the dormant rows, if those are many.
   std::vector<RowIndex> dormant;
   NormalEquations* equations = &all_equations;
-  Flags present;  // By row.
+  Flags present;              // By row.
+  bool dropped_rows = false;  // From `present`, for the trouble that they gave.
   Solution solution;
+  Solution aside;
+  bool aside_dropped_rows = false;
 
   Parts(RowsPtr all_rows, SolverOptions options, Team& threads)
       : rows(std::move(all_rows)),
@@ -69,10 +72,26 @@ struct Solver::Parts {
       options.subset[row] = 0;
     }
     if (std::ssize(dormant) > subset_size / 20) usual_equations.emplace(rows, options, team);
+    size_solution();
+  }
+
+  void size_solution() {
     solution.voltages_pu.resize(rows->node_count());
     solution.variances.resize(rows->node_count());
     solution.residuals_pu.resize(rows->size_with_weak_rows());
     solution.redundancies.resize(rows->size_with_weak_rows());
+  }
+
+  void swap_results() {
+    std::swap(solution, aside);
+    size_solution();
+    all_equations.swap_results();
+    if (usual_equations) usual_equations->swap_results();
+  }
+
+  // The usual equations don't report these.
+  void blank_dormant_rows() {
+    for (const RowIndex row : dormant) solution.residuals_pu[row] = solution.redundancies[row] = 0;
   }
 
   void add_to_stretches(RowIndex row) {
@@ -83,6 +102,7 @@ struct Solver::Parts {
   }
 
   void find_present(const Problem& problem) {
+    dropped_rows = false;
     const auto count = static_cast<int>(stretches.size());
     team.run_ranges(count, 128, [&](int begin, int end) {
       with_quads(widest_vectors(), [&]<class>() {
@@ -101,9 +121,7 @@ struct Solver::Parts {
     solution.used.resize(rows->size_with_weak_rows(), 1);
     const bool usual =
         usual_equations && std::ranges::none_of(dormant, [&](RowIndex row) { return solution.used[row]; });
-    if (usual && equations == &all_equations) {
-      for (const RowIndex row : dormant) solution.residuals_pu[row] = solution.redundancies[row] = 0;
-    }
+    if (usual && equations == &all_equations) blank_dormant_rows();
     equations = usual ? &*usual_equations : &all_equations;
   }
 
@@ -118,6 +136,7 @@ struct Solver::Parts {
   const Solution& solve(const Problem& problem, Want want, FlagsView changed);
 
   void drop_rows_at(const std::vector<BusIndex>& buses, const Flags& branch_open) {
+    dropped_rows = true;
     Flags troubled(rows->bus_count());
     for (const BusIndex bus : buses) troubled[bus] = 1;
     for (RowIndex row = 0; row < rows->size(); ++row) {
@@ -165,6 +184,20 @@ const Solution& Solver::solve(const Problem& problem, Want want) { return parts_
 
 const Solution& Solver::solve_again(const Problem& problem, FlagsView changed, Want want) {
   return parts_->solve(problem, want, changed);
+}
+
+const Solution& Solver::solution() const { return parts_->solution; }
+
+void Solver::set_aside() {
+  parts_->aside_dropped_rows = parts_->dropped_rows;
+  parts_->swap_results();
+  parts_->blank_dormant_rows();
+}
+
+// Only a whole solve finds out again which rows to drop.
+void Solver::take_back(const Problem& problem, FlagsView changed) {
+  parts_->solve(problem, parts_->aside_dropped_rows ? Want::everything : Want::factor_only, changed);
+  if (!parts_->aside_dropped_rows) parts_->swap_results();
 }
 
 Complex Solver::covariance(NodeIndex a, NodeIndex b) const {

@@ -1,12 +1,14 @@
 #include "estimation/finding_names.hpp"
 
 #include "base/error.hpp"
+#include "grid/captions.hpp"
 
 namespace meridian::estimation {
 
 std::string name_at_bus(const Finding& finding, std::string_view number_or_name) {
-  const std::size_t start = number_or_name.find_last_not_of("0123456789") + 1;
-  return fmt::format("{}{}", names_a_bus(finding) ? "bus " : "ZI", number_or_name.substr(start));
+  std::size_t start = number_or_name.size();
+  while (start > 0 && number_or_name[start - 1] >= '0' && number_or_name[start - 1] <= '9') --start;
+  return std::string(names_a_bus(finding) ? "bus " : "ZI").append(number_or_name.substr(start));
 }
 
 FindingName name_of(const grid::Model& model, const Finding& finding) {
@@ -27,11 +29,9 @@ FindingName name_of(const grid::Model& model, const Finding& finding) {
       return {entry(model.breakers).station, entry(model.breakers).bit_name};
     case Subject::zero_injection:
       return {-1, name_at_bus(finding, std::to_string(entry(buses).number))};
-    case Subject::branch: {
-      const grid::Branch& branch = entry(model.network.branches);
-      return {-1,
-              fmt::format("{}-{}/{}", buses[branch.from].number, buses[branch.to].number, branch.circuit)};
-    }
+    case Subject::branch:
+      entry(model.network.branches);
+      return {-1, grid::key_of(model.network, finding.index)};
     case Subject::concentrator:
       return {-1, fmt::format("node {}", finding.index)};
   }
