@@ -17,5 +17,16 @@ TEST(LinkWidth, LateEstimatesAreNotTakenForANarrowLink) {
   }
 }
 
+// A word of the time has just been sent, whenever a record is due.
+TEST(LinkWidth, NorIsAFeedOfOneEstimateASecond) {
+  constexpr Instant start{1'800'000'000s};
+  LinkWidth width;
+  for (std::uint64_t second = 1; second < 20; ++second) {
+    const Instant timestamp = start + 1s * second;
+    width.admits(timestamp, {timestamp + 60ms, timestamp, 250ms, second * 500, [] { return 30; }});
+    ASSERT_FALSE(width.is_narrow());
+  }
+}
+
 }  // namespace
 }  // namespace meridian::gateway

@@ -34,9 +34,9 @@ void LinkWidth::look(const View& link) {
   const double rate = (static_cast<double>(delivered) - static_cast<double>(delivered_bytes_)) /
                       to_seconds(link.now - std::exchange(looked_at_, link.now));
   delivered_bytes_ = delivered;
-  auto oldest = std::ranges::upper_bound(offers_, delivered, {}, &Offer::sent_before);
-  if (oldest != offers_.begin()) --oldest;
-  const Duration lag = delivered < link.sent_bytes ? link.newest - oldest->timestamp : 0us;
+  // The first that has had to queue. The one before may long have arrived, but for some later message.
+  const auto oldest = std::ranges::upper_bound(offers_, delivered, {}, &Offer::sent_before);
+  const Duration lag = oldest != offers_.end() ? link.newest - oldest->timestamp : 0us;
   offers_.erase(offers_.begin(),
                 std::min(oldest, offers_.end() - std::min(offers_.size(), offers_kept_least)));
 
