@@ -86,4 +86,4 @@ Two simpler rules were rejected by argument. To move frames by any clock would m
 
 The first test still failed with one path after the fix, because the rig's estimators never proved the time, and the spare had heard no station. The test now has them do so. A spare whose time nothing has proven does still file by the stamp.
 
-A frame with no age is also still filed twice if it is resent to a spare (60 frames) or to a concentrator that has restarted (33). If its stamp has passed by then, the second copy is only `presumed`, and isn't disputed. That concentrator gets the same bytes as from a right clock's backlog. Only the stores could tell the two apart, with an index of moved frames by their stamps, which isn't built.
+A frame with no age is also still filed twice if it is resent to a spare (60 frames) or to a concentrator that has restarted (33). If its stamp has passed by then, the second copy is only `presumed`, and isn't disputed. That concentrator gets the same bytes as from a right clock's backlog. Only the stores could tell the two apart, and [they now do](frames-in-two-places.md).

@@ -70,4 +70,8 @@ A restart drained its concentrator, so a device that takes one client was handed
 
 All readers stop and start in one turn of the loop, since a shared port drops the datagrams of a stream that has no reader. A thread closes the sockets after 10 s, or a start that hangs on its disk would keep every stand-in out. The price is that a device with one client is missing from the live estimates while its concentrator restarts.
 
-A device that serves only its newest client still loses frames, because the stand-in's call ends the kept connection. Take two devices with one path, of which one serves its newest client and the other takes two. They send the same bytes until a second client dials. The first needs nobody to dial, and the second needs a stand-in if it is to stay in the estimates. To hold all stand-ins back would take every device with one path out of the live estimates at each restart, so they still dial. A concentrator doesn't remember from one restart to the next which kind a device turned out to be.
+A device that serves only its newest client still lost frames, because the stand-in's call ends the kept connection. Take two devices with one path, of which one serves its newest client and the other takes two. They send the same bytes until a second client dials. The first needs nobody to dial, and the second needs a stand-in if it is to stay in the estimates. To hold all stand-ins back would take every device with one path out of the live estimates at each restart, so they still dial. That is a limit for the first call only.
+
+A reader that has been evicted twice in a row now notes the device on its disk. Once a second it tells the others on the device's list, through the stores, and they note it too. While that reader is drained for a restart, they don't dial until it has been silent for 11 s, which is longer than sockets are kept. A second path that was giving way also goes on doing so after its own restart. On real processes at 60 frames a second, the second restart lost frames before, and now the second and third lose none, with the first reader and with a stand-in.
+
+The price is paid if the restart itself fails: the device is then unread for up to 11 s, where it was 0.3 s. The note could have gone into the site change that drains the concentrator, but programs of release 0.5 read those changes. It is never withdrawn, as only another call could show that the device has been replaced.

@@ -45,6 +45,7 @@ constexpr Duration elsewhere_heeded =
 // Past the deadline it is most likely we who are behind, and a second copy would add to that.
 constexpr Duration late_grace_least = 1s;
 constexpr Duration late_stall_span = 400ms;
+constexpr Duration narrow_span = 3s;  // After a gateway has skipped a timestamp for want of room.
 constexpr Duration home_pause_least = 100ms, home_pause_max = 32s, short_stay = 500ms;
 constexpr Duration future_max = 2s;
 // A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
@@ -370,6 +371,10 @@ class Subscription::Links {
     std::ignore = checked_time_of(message.skip.slot);
     if (message.skip.until_slot > 0) note_reading(message.skip.until_slot - 1);
     // This gateway hears the estimators, and to try others would only add handshakes to their trouble.
+    if (message.skip.reason == narrow_link && &link == active_) {
+      if (link.last_heard > narrow_until_) narrow_since_ = link.last_heard;
+      narrow_until_ = link.last_heard + narrow_span;
+    }
     const bool is_on_purpose = message.skip.reason == overloaded || message.skip.reason == narrow_link;
     if (is_on_purpose && is_fresh(message.skip.slot)) note_news(link);
     merger_.add(link.gateway.name, std::move(message.skip), message.cell);
@@ -724,7 +729,7 @@ class Subscription::Links {
   void return_home(Slot handed_over, Duration steady) {
     if (active_ == home_) at_home_ = steady;
     if (at_home_ - came_home_ > interval_ + short_stay) home_pause_ = home_pause_least;
-    if (steady - at_home_ < home_pause_ || grace_.is_lengthened(steady) ||
+    if (steady - at_home_ < home_pause_ || steady < narrow_until_ || grace_.is_lengthened(steady) ||
         home_->offered < handed_over - options_.filter.every)
       return;
     active_ = home_;
@@ -738,6 +743,9 @@ class Subscription::Links {
     const auto better =
         std::ranges::find_if(link.reports, [this](const Report& one) { return offers_more(one); });
     if (better == link.reports.end() || !merger_.next_slot()) return Duration::max();
+    // This standby did no better while the link fell behind, and its copies would only share that link.
+    if (steady < narrow_until_ && &link != active_ && active_->channel && link.dialled < narrow_since_)
+      return std::max(better->heard, active_->last_heard + late_stall_span);
     const bool is_skipped = merger_.has_skip_of_a_cell(better->slot, better->skipped_cells);
     if (is_skipped && !better->skipped_cells.empty()) {
       shared_until_ = link.shares_until = steady + sharing_span;
@@ -816,6 +824,7 @@ class Subscription::Links {
       lacking_since_;                    // What a standby has; and no part of the due record has come since.
   std::optional<Duration> raced_until_;  // While a race lasts: how far its copies are counted.
   Duration shared_until_{};
+  Duration narrow_since_{}, narrow_until_{};
   Duration at_home_{}, came_home_{}, home_pause_ = home_pause_least;
   Duration started_ = net::steady_clock();
   Duration last_news_ = started_;  // When any gateway last showed that it had a fresh estimate.

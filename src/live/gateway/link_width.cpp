@@ -49,12 +49,14 @@ void LinkWidth::look(const View& link) {
   if (std::chrono::abs(link.now - shed_at_) > narrow_until_spared_for) bytes_per_second_ = 0;
 }
 
-// Half of the time that is left is for the rate's error. An empty link takes any record.
+// Half of the time that is left is for the rate's error, unless the record needs more and little is in its
+// way. An idle link takes any record.
 bool LinkWidth::would_be_in_time(Instant timestamp, const View& link) const {
   const double left_s = to_seconds(timestamp + link.deadline - link.now);
   const std::size_t waiting = link.undelivered_bytes();
-  return left_s > 0 && (waiting <= record_bytes_ / 4 ||
-                        static_cast<double>(waiting + record_bytes_) <= bytes_per_second_ * left_s / 2);
+  const double share = waiting <= record_bytes_ / 4 ? 0.85 : 0.5;
+  return left_s > 0 && (waiting <= record_bytes_ / 16 ||
+                        static_cast<double>(waiting + record_bytes_) <= bytes_per_second_ * left_s * share);
 }
 
 }  // namespace meridian::gateway

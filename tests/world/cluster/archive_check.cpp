@@ -1,5 +1,6 @@
 #include "archive/messages.hpp"
 #include "archive/reader/reader.hpp"
+#include "base/log.hpp"
 #include "support/breaks.hpp"
 #include "world/cluster/cluster.hpp"
 
@@ -69,7 +70,9 @@ Bytes Cluster::ask(const SimulatedHost& store, ByteView message) {
 std::optional<changes::Result> Cluster::commit_all(SimulatedHost& store,
                                                    const std::vector<site::Action>& actions) {
   try {
-    return decode<changes::Outcome>(ask(store, submission_of(actions))).result;
+    const auto outcome = decode<changes::Outcome>(ask(store, submission_of(actions)));
+    if (outcome.result != changes::Result::saved) log::info("a change isn't saved: {}", outcome.reason);
+    return outcome.result;
   } catch (const Error&) {
     return std::nullopt;
   }

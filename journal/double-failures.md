@@ -1,0 +1,57 @@
+# Two ordinary failures at once
+
+## The problem
+
+No fault of one machine cost a timestamp, but a second, quiet one spoiled seconds of them. The judge hid that, as an estimate owed nothing to a frame that had left for a dead concentrator. From 250 ms after a concentrator is struck, it now owes the frames of every station that lists a working one (`bench/rig/outages.*`).
+
+`tests/world/double_failures_test.cpp` lays the seeded world out as five machines in three zones, with 16 stations at 60 frames a second. It counts the timestamps that are skipped, that lack a station (thin), or that lack over a tenth of them (dark). The real runs had 100 or 300 buses on four cores, once each, and their figures before are a tester's of release 0.5.
+
+| Failure | Seeded, before | Seeded, after | Real, before | Real, after |
+|---|---|---|---|---|
+| Two machines of different zones freeze or lose power | 159 or 160 of 160, in all 8 pairs | SEEDED | 3 to 8 s | REAL |
+| A zone is lost after a machine elsewhere has flapped | 159; 160 | 0; 0 | 186 to 325 | 0 of 306 |
+| One disk stalls for 8 s while a zone is down | 224; 230 | 0; 0 | 254 | 0 of 570 |
+| Three disks stall for 8 s | 223 | 0 | 240 | Not run |
+
+Each row has its own cause and its own change.
+
+## A spare that stands by
+
+The limit is set by the receipts, which come every 50 ms. A station can't know of a silence much before two are overdue, and then needs a round trip to see that the spare is any better. That is 7 or 8 timestamps. A handshake would fit into the other 7 on a quiet site, but not when 500 stations make theirs at once.
+
+| Option | Finding |
+|---|---|
+| Send every frame on three paths | Half as much again of the concentrators' work and the estimators' reading. Not built. |
+| Keep an ordinary idle link | It gets 20 receipts a second on the stream, which is half as many again, and dearer ones. Not built, but it is what a concentrator of 0.5 does for a newer agent. |
+| Connect, and say no hello until it is needed | Each return to rest would take a handshake, and a concentrator of 0.5 hangs up at a check. Not built. |
+| **Say hello, and then ask to stand by** | Chosen. The concentrator drops the link's state and keeps the connection. A check every 4 s is two messages, where a station's frames and receipts are 640. |
+
+The move must not feed an overload, in which every path is slow. So the station calls both paths and the spare, and moves only if the spare alone answers.
+
+The first rule took one answer and a head start of 25 ms. `Tempo.AStarvedRegionShedsReceiptsKeepsItsPathsAndRecovers` showed that to be wrong. Where all concentrators run for 1 ms in every 38, a spare's answer can slip through just before a stall that they share. The spare must now answer twice, and a station whose receipts have lately been far apart waits longer before it calls. The first version also dialled spares straight after a restart of all concentrators, which another test forbids. They now wait 10 s after an outage.
+
+COST
+
+## Zones
+
+A replacement used to be the next on the list. It is now the one that shares fewest machines, and then fewest zones, with the other path. The first two on the list stay the operator's choice. A shunned concentrator still comes last even if it is the only one in another zone, since an overloaded one fails again as soon as its stations return. It is then the spare, so the zone's loss costs what two machines do.
+
+## Stalled disks
+
+A horizon needed three estimators' disks, or three memories and three stores' disks, and on five machines those are the same disks. But disks matter only when most estimators start together, and such a start reads four of them. So two disks beside three memories are enough. `models/power_cut.pml` checks that with any crashes and no clock, and finds a missed horizon with one disk.
+
+It also finds one if only three are read, which is `meridian resume`. If both disks were those of the dead, that start rests on the clock and the stations, as it already did when every holder had lost its disk. One old disk among four can now have the same effect, where it took two.
+
+**A stall of all disks stays a limit.** Take a power cut at noon with sound disks. And take a stall from noon, with 30 s of votes from memory, then a power cut, and a start with clocks and stations that are 30 s behind. The disks and clocks are the same. The first must resume within 10 s, and the second must wait 30 s or give a version two contents. To keep 60 s on disk would make every restart of all nodes wait that long.
+
+## A narrow link
+
+NARROW
+
+## A model that is activated in the storm
+
+It didn't reproduce. A renamed station at 1,000 buses and a removed channel at 11,000 each left no timestamp dark or skipped. At full size the five timestamps after the change were 65 to 104 ms old, against about 62 before. That is one run of each. The earlier report had records that were 0.45 s old, so a shortage of cores is the likely cause, and nothing was changed.
+
+## Not done
+
+Last words aren't sent with the frames, so a distant zone that is lost while stations are late still costs too many skips. It changes what an estimate may claim, and so needs paired grades.

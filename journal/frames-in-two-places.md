@@ -1,0 +1,40 @@
+# A frame that is filed in two places
+
+## The problem
+
+A frame whose stamp is over a minute ahead is filed under the time when it was made. If its receipt is lost, the station resends it, perhaps after the stamp has come near. A concentrator that never saw the first copy then files it by its stamp, and exports gave it twice. [An earlier entry](a-frames-time-is-judged-once.md) closed the ways that one concentrator can see, and left two: a station that tells no times and resends to a spare or a restarted concentrator, and a spare whose own time nothing has borne out.
+
+For that concentrator it is a true limit. A right clock's backlog and a wrong clock's resend are the same bytes. Only the stores have seen both copies.
+
+## Options
+
+| Option | Finding |
+|---|---|
+| File every frame by its stamp, even in the future | No retention could delete it for years, and a clock that is decades behind would still need a move. Not built. |
+| Concentrators register their moves with three stores, and ask before they file a resend | It is a small consensus. A concentrator that was cut off files its copy second, so every resend would have to be registered too. A station's numbers also hold only within one connection. Not built. |
+| A store drops the second copy | Any store that lacks the first copy takes the second, and repair spreads it. Two stores that see the copies in opposite orders keep different ones. Not built. |
+| **A store that sees both copies marks the later place** | Chosen. |
+
+The mark is one more item with the same content, like a second verdict on a frame's time. So the log, sealing, repair and backups needed no change. Two writes to three of five stores share a store, which makes the mark. It is always the later place that gets it, so no order of arrival hides both.
+
+To find the other copy, a store keeps the shifts by which each station's frames were moved, with their spans. That is only a hint, and the block's content decides. A right frame with the same stamp is therefore never hidden.
+
+A compromised concentrator could file a genuine frame early in order to hide it. So the mark names the concentrator of the earlier copy and lapses with its ban, and it never hides a frame that any path has a good or late verdict on. A mark doesn't count against a concentrator's two versions for a slot, or it could get the right frame of that slot refused.
+
+`MovedFrames.AreReadOnceAtTheEarliestOfTheirPlaces` draws the order, the path, a power cut of all stores and two absent stores. All 12 seeds had doubles before, and none has now.
+
+## What is left
+
+- A read can miss a mark until repair has spread it, if the two copies went to different stores and the one that has both is away.
+- The list of shifts isn't rebuilt by repair. If every store that took the first copy has lost its disk or is away at the resend, no mark is made.
+- Programs of release 0.5 pass the mark over, and show both copies as they did. So a concentrator still repeats its own earlier verdict where it has one.
+
+## A frozen reader cleared a slow clock
+
+One drill had 14 frames of a clock that was 15 s behind with only the remark `late`. Their agent had been frozen, and its concentrators had just restarted. A frame that waited for a frozen reader was taken to have been made at any time since the freeze began. Five seconds into the freeze that allows a lateness of under 10 s, and a concentrator that hasn't seen the device's clock takes the least. A unit test showed `late` after a freeze of 7 s, and no remark at all after one of 19 s.
+
+A device can't make frames faster than its rate, so the hundredth frame of a backlog was made at least a hundred periods after the freeze began, less a second for those that were on their way. With that bound all of them are `stamp far from now`, also if the clock steps during the freeze.
+
+## An unrelated test that depends on its seed
+
+The list of shifts was first read at every start of a store. That one more job changed the order of the simulation's random draws, and `Summaries.AreNotSpoiltByAStoreThatWakesAfterTheirFramesAreDeleted` then ended with a needless doubt about a summary. No frame is moved in that test. The list is now read when a frame first needs it, and the doubt wasn't traced.
