@@ -60,6 +60,13 @@ TEST(Merger, PrefersTheOtherGatewaysEstimateToASkip) {
   EXPECT_EQ(m.release(602, 235ms), "602:a ");
 }
 
+TEST(Merger, WaitsForNoOtherGatewayAfterASkipForANarrowLink) {
+  Merging m;
+  m.merger.add("a", {600, 601, "a", narrow_link});
+  m.merger.add(estimate(601));
+  EXPECT_EQ(m.release(601, 40ms), "600:a 601 ");
+}
+
 TEST(Merger, SkipsInItsOwnNameBeforeTheDeadlineAndPassesOnTheLateEstimate) {
   Merging m(3);
   m.merger.start_at(601);

@@ -115,7 +115,8 @@ class FiveMachines {
 };
 
 TEST(DoubleFailures, AnyTwoMachinesFreezeOrLosePower) {
-  std::uint64_t seed = 0;
+  const char* first_seed = std::getenv("MERIDIAN_FIRST_SEED");
+  std::uint64_t seed = first_seed != nullptr ? std::stoull(first_seed) : 0;
   for (int first = 0; first < machine_count; ++first) {
     for (int second = first + 1; second < machine_count; ++second) {
       SCOPED_TRACE(fmt::format("machines {} and {}", first, second));
