@@ -49,7 +49,7 @@ TEST(MovedFrames, AreReadOnceAtTheEarliestOfTheirPlaces) {
     };
     std::vector<Copy> resent;
     Places expected;
-    for (StationId id = 1; id <= later_codes.size(); ++id) {
+    for (StationId id = 1; id <= StationId{later_codes.size()}; ++id) {
       const Slot lead = second * static_cast<Slot>(62 + random.below(10));
       const Slot born = rig.slot_now() - lead - 10;
       const std::uint16_t code = later_codes.at((id + seed) % later_codes.size());

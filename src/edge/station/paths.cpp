@@ -73,7 +73,7 @@ Route route_of(const site::Site& site, StationId station, Instant now) {
   Route route{
       {}, today->paths, station, {}, standby_spread_a_station * std::ssize(site.models.largest().stations)};
   std::vector<const site::NodeSpec*> nodes;
-  const auto first_with = [&](std::string site::NodeSpec::*label) {
+  const auto first_with = [&](std::string site::NodeSpec::* label) {
     return static_cast<int>(std::ranges::find(nodes, nodes.back()->*label, label) - nodes.begin());
   };
   for (const std::string& name :
@@ -352,9 +352,8 @@ void Paths::shun(Path& path) {
 // A path that is leaving counts as bad, so a spare is dialled and takes its frames. It is hung up only once
 // another has been carrying them for a while, and is then dialled again like any other.
 void Paths::renew_one_path() {
-  const auto path = std::ranges::max_element(paths_, {}, [](const Path& one) {
-    return std::pair{one.leaving_since.has_value(), one.outdated};
-  });
+  const auto path = std::ranges::max_element(
+      paths_, {}, [](const Path& one) { return std::pair{one.leaving_since.has_value(), one.outdated}; });
   if (path == paths_.end() || !path->outdated) return renew_at_.reset();
   if (!path->leaving_since && std::popcount(good_paths_) < required_) return;
   const bool covered = order_.size() == 1 || std::ranges::any_of(paths_, [&](const Path& other) {

@@ -98,9 +98,8 @@ void Fence::set_stores(std::vector<std::vector<NodeId>> shards) {
 
 bool Fence::are_most_stores(const std::function<bool(node::Peer)>& counts) const {
   return !shards_.empty() && std::ranges::all_of(shards_, [&](const std::vector<NodeId>& shard) {
-    return std::ranges::count_if(shard, [&](NodeId store) {
-             return counts({Role::store, store});
-           }) >= majority;
+    return std::ranges::count_if(shard, [&](NodeId store) { return counts({Role::store, store}); }) >=
+           majority;
   });
 }
 

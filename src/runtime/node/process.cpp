@@ -122,8 +122,7 @@ class ProcessHost final : public Host {
     Precedence precedence = priority == Priority::normal ? Precedence::ordinary : Precedence::background;
     if (priority == Priority::live)
       precedence = precedence_ == Precedence::delivering ? Precedence::solving : precedence_;
-    return workers_.emplace_back(
-        loop_, [this] { return mesh_.now(); }, name, threads, precedence);
+    return workers_.emplace_back(loop_, [this] { return mesh_.now(); }, name, threads, precedence);
   }
 
   std::uint64_t random() override {
