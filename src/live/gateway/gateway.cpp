@@ -13,6 +13,7 @@
 #include "node/model_finder.hpp"
 #include "site/gateway_list.hpp"
 #include "site/silence.hpp"
+#include "site/without_model.hpp"
 
 namespace meridian::gateway {
 namespace {
@@ -119,7 +120,7 @@ class Gateway final : public node::Node {
     send_gathered(now);
     admit(now);
     trails_.on_wake(now);
-    if (cells_.begin()->second.source.learner() == nullptr &&
+    if ((groups_count_ || cells_.begin()->second.source.learner() == nullptr) &&
         abs(now - reviewed_) >= announcement_interval / 2)
       review_intake(now);
     if (abs(now - announced_) >= announcement_interval) announce_time(now);
@@ -163,6 +164,7 @@ class Gateway final : public node::Node {
         {"subscribers", running_subscriptions()},
         {"estimates", static_cast<std::uint64_t>(estimates_)},
         {"skips", static_cast<std::uint64_t>(skips_)}};
+    report["model_due"] = describe_model(rate().nearest(now));
     if (holdings_.site->cell_count() > 1) report.update({{"cells", taken_in}, {"silent_cells", silent}});
     if (!holdings_.catalogues.serves)
       report["stations_in_use"] = station_use_.describe(*holdings_.site->ready_model_at(rate().nearest(now)));
@@ -180,7 +182,7 @@ class Gateway final : public node::Node {
     Source source;
     // Old decisions that came before the gateway opened, some without a record. A subscriber may lack them.
     std::vector<agreement::Decision> early;
-    Instant wanted_at;
+    Instant wanted_at, corrections_wanted_at;
     std::optional<Instant> last_estimate;
     std::array<std::uint32_t, 5> counts{};
   };
@@ -191,6 +193,16 @@ class Gateway final : public node::Node {
     return cell <= holdings_.site->ready_model_at(slot)->cells.count();
   }
   [[nodiscard]] bool is_open() const { return !holdings_.sequences.empty(); }
+
+  // So that `meridian status` needn't read the model.
+  [[nodiscard]] nlohmann::json describe_model(Slot slot) const {
+    const grid::Model& model = *holdings_.site->ready_model_at(slot);
+    if (std::exchange(counted_model_, model.hash) != model.hash)
+      buses_by_cell_ = site::count_buses_by_cell(model);
+    return {{"slot", slot},
+            {"name", site::name_of_model_due(*holdings_.site, model, slot)},
+            {"buses_by_cell", buses_by_cell_}};
+  }
 
   [[nodiscard]] std::size_t running_subscriptions() const {
     return std::ranges::count_if(subscribers_, [](const auto& entry) { return entry.second.is_running(); });
@@ -292,7 +304,7 @@ class Gateway final : public node::Node {
   }
 
   void answer(Instant now, Subscriber& subscriber) {
-    take_in(now, subscriber.cells());
+    take_in(now, subscriber.cells(), subscriber.takes_corrections());
     if (!subscriber.send_first_records() || !subscriber.send_corrections()) retry(now);
   }
 
@@ -381,23 +393,33 @@ class Gateway final : public node::Node {
     flush(false);
   }
 
-  void take_in(Instant now, std::span<const CellId> cells) {
+  void take_in(Instant now, std::span<const CellId> cells, bool with_corrections) {
     for (const CellId id : cells) {
       const auto cell = cells_.find(id);
       if (cell == cells_.end()) continue;
       cell->second.wanted_at = now;
+      if (agreement::Learner* learner = cell->second.source.learner();
+          learner != nullptr && with_corrections) {
+        cell->second.corrections_wanted_at = now;
+        learner->want_corrections(now, true);
+      }
       cell->second.source.take_in(holdings_.site, is_open() ? holdings_.sequences.at(id).next_slot() : 0);
     }
   }
 
   // A relay always takes in the first cell, to know that it works. Only at a wake: a decision comes from
   // inside the subscription that this may destroy.
+  // Beside the groups' gateways, one of the whole grid has few subscribers, and in a storm corrections would
+  // be over half of what it takes in.
   void review_intake(Instant now) {
     reviewed_ = now;
-    take_in(now, std::array<CellId, 1>{1});
-    for (auto& [user, subscriber] : subscribers_) take_in(now, subscriber.cells());
+    take_in(now, std::array<CellId, 1>{1}, false);
+    for (auto& [user, subscriber] : subscribers_)
+      take_in(now, subscriber.cells(), subscriber.takes_corrections());
     for (auto& [id, cell] : cells_) {
       if (abs(now - cell.wanted_at) > unwanted_max) cell.source.let_go();
+      if (agreement::Learner* learner = cell.source.learner())
+        learner->want_corrections(now, abs(now - cell.corrections_wanted_at) <= unwanted_max);
     }
   }
 
@@ -485,7 +507,8 @@ class Gateway final : public node::Node {
     const Slot slot_before = sequence.next_slot();
     const std::uint64_t correction_before = sequence.next_correction();
     const std::uint64_t released_before = sequence.corrections_released();
-    if (const agreement::Learner* learner = cell.source.learner()) sequence.set_given_up(learner->given_up());
+    if (const agreement::Learner* learner = cell.source.learner())
+      sequence.set_load(learner->given_up(), learner->most_are_strained());
     host_.wake_by(sequence.advance(now, cell.source.majority_reachable(now)));
     corrections_ += sequence.corrections_released() - released_before;
     for (Slot slot = std::max(slot_before, sequence.oldest_slot()); slot < sequence.next_slot(); ++slot) {
@@ -540,6 +563,8 @@ class Gateway final : public node::Node {
   Admissions admissions_;
   StationUse station_use_{host_};
   std::vector<PublicationPtr> uncounted_;
+  mutable Digest counted_model_{};
+  mutable std::vector<int> buses_by_cell_;
   std::uint32_t announcements_ = 0;
   bool groups_count_ = false;
   bool has_backlog_ = false;

@@ -62,13 +62,23 @@ void Check::read_channels(const Readings& readings, Remembered remembered, Posit
   take_positions(std::move(positions));
   delivered_ = untouched_;
   intake_.take(readings, delivered_);
-  exclude_mute_stations(layout_, intake_.values_pu(), intake_.small_currents(), delivered_);
-  const auto find_lost_flows = [&] { lost_flows_.find(time_, intake_, delivered_, remembered_.opened); };
-  team_.run(2, [&](int task) {
-    if (task == 0) return find_lost_flows();
-    frozen_ = frozen_readings_.find(readings, intake_.values_pu(), delivered_, remembered_.frozen);
-  });
+  const std::span<const Complex> values_pu = intake_.values_pu();
+  const auto find_lost_flows = [&] {
+    lost_flows_.find(time_, intake_, delivered_, remembered_.opened, team_);
+  };
+  const auto find_frozen = [&] {
+    frozen_ = frozen_readings_.find(readings, values_pu, delivered_, remembered_.frozen, team_);
+  };
+  std::vector<StationIndex> mute;
+  side_by_side(
+      team_, find_lost_flows, find_frozen, [&] { leaking_lines_ = find_leaking_lines(layout_, values_pu); },
+      [&] { mute = find_mute_stations(layout_, values_pu, intake_.small_currents(), delivered_); },
+      [&] { quarantined_ = history_.quarantined(time_); });
+  // Both of these are rare, and then what went by the channels in use is done again.
   const int changes = delivered_.changes();
+  for (const StationIndex station : mute)
+    delivered_.demote_station(station, Standing::excluded, Reason::residual);
+  if (!mute.empty()) find_frozen();
   exclude_frozen(frozen_, delivered_);
   if (delivered_.changes() != changes) find_lost_flows();
   usual_steps_.scale_case_to(intake_.values_pu(), delivered_);
@@ -94,9 +104,10 @@ void Check::solve(const SignedSolve::Verdicts& verdicts, const std::atomic<bool>
   branches_.read(intake_.bits(), silent_breakers_, intake_.values_pu(), selection_);
   hear_reports(layout_, *positions_, intake_.values_pu(), selection_);
   branches_.doubt_unheard(intake_.bits(), remembered_, intake_.values_pu(), selection_);
-  doubt_faulted_lines(layout_, analysis_.feeds, intake_.values_pu(), model_error_, selection_);
+  doubt_faulted_lines(layout_, analysis_.feeds, leaking_lines_, intake_.values_pu(), model_error_,
+                      selection_);
   lost_flows_.blame(intake_.values_pu(), selection_);
-  full_solve_.begin(intake_.values_pu(), history_.quarantined(time_), usual_steps_, selection_);
+  full_solve_.begin(intake_.values_pu(), quarantined_, usual_steps_, selection_);
   branches_.doubt_if_opened_by_liars(intake_.bits(), selection_);
   full_solve_.solve_first(intake_.values_pu(), is_anchored.load() ? &signed_solve_ : nullptr, selection_);
   flag_frozen(frozen_, selection_);
@@ -149,10 +160,17 @@ void Check::test() {
   const StageTimes::Timer timer(times_, Stage::test);
   full_solve_.finish(intake_.values_pu(), signed_solve_, selection_);
   injections_.forget();
-  if (injection_test_.exclude_liars(
-          {full_solve_.problem(), full_solve_.solution(), full_solve_.solver(), signed_solve_.state()},
-          selection_))
-    solve_again();
+  bool is_bent = false;
+  const auto test_injections = [&] {
+    is_bent = injection_test_.exclude_liars(
+        {full_solve_.problem(), full_solve_.solution(), full_solve_.solver(), signed_solve_.state()},
+        selection_);
+  };
+  // That test changes no branch, which is all that the sums read. It seldom finds a bend.
+  team_.run(team_.threads() > 1 ? 2 : 1, [&](int task) {
+    task == 0 ? test_injections() : injections_.update(full_solve_.solution(), selection_);
+  });
+  if (is_bent) solve_again();
   for (bool is_stale = doubt_branches(); is_stale;) {
     solve_again();
     const int changes = selection_.changes();
@@ -241,12 +259,12 @@ void Check::examine_buses() {
     if (positions_->yards)
       hidden_splits_.find(*positions_->yards, selection, intake_.values_pu(), full_solve_.solution());
     bus_states_.mark_dead(solves(), selection);
-    recent_moves_.find_leaders(selection, full_solve_.solution());
-    state_.buses.resize(layout_.bus_count);
+    recent_moves_.find_candidates(selection, full_solve_.solution(), signed_solve_.state());
   };
   side_by_side(
       team_, find_crowds, [&] { bus_states_.hear_witnesses(solves(), selection, team_); },
-      [&] { reliance_.follow_flags(full_solve_.problem(), selection, team_); }, find_the_rest);
+      [&] { reliance_.follow_flags(full_solve_.problem(), selection, team_); }, find_the_rest,
+      [&] { state_.buses.resize(layout_.bus_count); });
 }
 
 void Check::list_findings() {
@@ -326,15 +344,21 @@ State Check::conclude() {
   loose_bounds_.enclose_as_estimated(signed_solve_, *positions_, full_solve_.problem().branch_open);
   std::vector<BusIndex> signed_valued;
   const auto make_buses = [&] {
-    signed_valued = assess();
+    const BusStates::Evidence evidence{solves(), *undisputed_};
+    const auto leads = [&](BusIndex bus) { return bus_states_.is_anchored_and_live(evidence, bus); };
     side_by_side(
-        team_, [&] { recent_moves_.find_frames(selection_, state_.buses); }, [&] { widen_sigmas(); });
-    recent_moves_.widen(time_, state_.buses, team_);
+        team_, [&] { recent_moves_.search_from_leaders(selection_, leads); },
+        [&] { signed_valued = assess(); });
+    recent_moves_.find_frames(selection_, state_.buses);
   };
-  side_by_side(team_, make_buses, [&] {
+  const auto name_all = [&] {
     list_findings();
     name_suspect_branches();
-  });
+  };
+  side_by_side(
+      team_, make_buses, [&] { crowds_.allow_for_bends(full_solve_.solution(), selection_); }, name_all);
+  widen_sigmas();
+  recent_moves_.widen(time_, state_.buses, team_);
   name_stray_flows(signed_valued);
   return std::move(state_);
 }
@@ -432,6 +456,7 @@ State Check::recompute(const Readings& readings, PositionsPtr positions, const s
   enclose_as_signed();
   enclose_as_estimated();
   assess();
+  crowds_.allow_for_bends(full_solve_.solution(), selection_);
   widen_sigmas();
   return {.buses = std::move(state_.buses),
           .findings = findings,

@@ -39,17 +39,22 @@ class BusStates {
   void mark_dead(const Solves& evidence, const Selection& selection);
   [[nodiscard]] const Witnesses& witnesses() const { return witnesses_; }
 
+  // As `assess` will find, beside which it may run.
+  [[nodiscard]] bool is_anchored_and_live(const Evidence& evidence, BusIndex bus) const;
   // Fills `states`. Returns the buses that have the signed solve's value in place of the full one's.
   std::vector<BusIndex> assess(const Evidence& evidence, const Selection& selection,
                                std::span<BusState> states, Team& team);
   // Once the bounds are final. A bus that is contested, or that only accused stations see, may rest on false
-  // readings, so its sigma comes from its bound. This writes to no bus that is anchored or checked.
+  // readings, so its sigma comes from its bound.
   void widen_doubtful_sigmas(const Selection& selection, std::span<const Complex> delivered_pu,
                              std::span<BusState> states, Team& team) const;
   // After that: its sigma is well above the solve's, and a false reading may be the cause.
   [[nodiscard]] bool is_widened_for_liars(BusIndex bus, const BusState& state) const;
 
  private:
+  enum class Basis : std::uint8_t { none, signed_solve, full_solve };
+
+  [[nodiscard]] Basis basis_of(const Evidence& evidence, BusIndex bus) const;
   // Nobody reads it, and the current that shows it may be in the middle of a step.
   [[nodiscard]] bool is_unsteady(const SignedState& signed_only, BusIndex bus) const;
   void widen_if_untied(const Solves& evidence, const Selection& selection, BusIndex bus,
@@ -58,8 +63,9 @@ class BusStates {
                        std::span<BusState> states) const;
   [[nodiscard]] double overvoltage_miss_pu(BusIndex bus, Complex value_pu, const Selection& selection,
                                            std::span<const Complex> delivered_pu) const;
-  [[nodiscard]] BusState state_of(const Evidence& evidence, BusIndex bus);
-  [[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
+  // These write in place, as copying a state that has just been written stalls the processor.
+  void assess(const Evidence& evidence, BusIndex bus, BusState& state);
+  void assess_bounded(const Evidence& evidence, BusIndex bus, BusState& state) const;
 
   const Layout& layout_;
   const ShownTies& ties_;

@@ -75,16 +75,12 @@ void Crowds::mark_beside_liars(const Evidence& evidence, const Selection& select
 // The solve's sigma takes every station in use to be honest, which beside a plot is a poor bet. There it must
 // also cover whatever bend the nearest signed values and the case's flows leave room for. This goes by no
 // history, so a solver that has just started claims no more than it knows.
-void Crowds::allow_for_bends(const Evidence& evidence, const Selection& selection) {
-  if (!widens_sigmas_) return;
-  // A plot that has a quarter of the channels may have any other.
-  constexpr int everywhere_lines = 30;
-  const int lines = 4 * std::ssize(accused_) > layout_.channel_count ? everywhere_lines : crowd_fringe_lines;
+void Crowds::allow_for_bends(const solver::Solution& full, const Selection& selection) {
   // Liars survive the tests just where the expectation errs their way, so its error there is larger than
   // usual.
   constexpr double expectation_sigmas = 2;
   for (const auto& [bus, lines_away, is_ringed, value, expected] :
-       fringe_.find(plotted_, lines, {evidence.full, *undisputed_, case_steps_, selection}, unsettled_)) {
+       fringe_.find({full, *undisputed_, case_steps_, selection})) {
     const View miss = expected.exists() ? miss_without_taps(value, expected) : View{{}, lie_variance};
     const double room_pu =
         size_of(miss.voltage_pu) + expectation_sigmas * std::sqrt(std::min(miss.variance, 4 * lie_variance));
@@ -120,7 +116,15 @@ void Crowds::find_plots(const Selection& selection) {
   });
 }
 
-// So may an impossible injection, or a signed station that all its neighbours contradict.
+void Crowds::outline_fringe() {
+  // A plot that has a quarter of the channels may have any other.
+  constexpr int everywhere_lines = 30;
+  const int lines = 4 * std::ssize(accused_) > layout_.channel_count ? everywhere_lines : crowd_fringe_lines;
+  if (widens_sigmas_) fringe_.outline(plotted_, lines, unsettled_);
+}
+
+// An impossible injection may give a crowd away too, and so may a signed station that all its neighbours
+// contradict.
 void Crowds::mark_near_crowds(const Evidence& evidence, const Selection& selection) {
   std::vector<BusIndex> crowded = plotted_;
   crowded.insert(crowded.end(), evidence.absurd.begin(), evidence.absurd.end());
@@ -172,6 +176,7 @@ void Crowds::find(const Evidence& evidence, const std::function<const SignedStat
                   const Selection& selection, Team& team) {
   for (Flags* marks : {&adrift_, &beside_liars_, &near_crowds_, &seen_only_by_liars_, &has_room_})
     marks->assign(layout_.bus_count, 0);
+  fringe_.outline({}, 0);
   const auto take_undisputed = [&] { undisputed_ = &solve_undisputed(); };
   if (selection.accused_stations(2) < 2) {
     has_pockets_ = !evidence.absurd.empty() || has_set_aside(selection);
@@ -183,17 +188,18 @@ void Crowds::find(const Evidence& evidence, const std::function<const SignedStat
   has_pockets_ =
       3 * std::ranges::count_if(layout_.signed_channels, absent) <= std::ssize(layout_.signed_channels);
   if (!has_pockets_) std::ranges::fill(adrift_, 1);
-  list_accused(selection);
-  const auto find_room = [&] {
-    side_by_side(team, take_undisputed, [&] { find_plots(selection); });
-    side_by_side(
-        team, [&] { allow_for_bends(evidence, selection); }, [&] { mark_near_crowds(evidence, selection); });
-  };
   const auto find_untied = [&] {
     mark_beside_liars(evidence, selection);
     find_pockets(evidence.full, selection);
   };
-  side_by_side(team, find_room, find_untied, [&] { find_seen_only_by_liars(selection); });
+  const auto find_near = [&] {
+    find_plots(selection);
+    side_by_side(team, [&] { outline_fringe(); }, [&] { mark_near_crowds(evidence, selection); });
+  };
+  side_by_side(team, take_undisputed, [&] {
+    list_accused(selection);
+    side_by_side(team, find_untied, find_near, [&] { find_seen_only_by_liars(selection); });
+  });
   tie_pockets();
 }
 
@@ -209,10 +215,10 @@ void Crowds::find_pockets(const solver::Solution& full, const Selection& selecti
   constexpr std::uint8_t balanced = 1;
   constexpr std::uint8_t beside_liars = 2;
   Flags marks(layout_.bus_count);
-  std::ranges::transform(beside_liars_, marks.begin(),
-                         [](int is_beside) { return beside_liars * is_beside; });
-  for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row)
-    marks[layout_.rows->bus_of(row)] |= passed[row];
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    const RowIndex row = layout_.rows->zero_injection_row(bus);
+    marks[bus] = beside_liars * beside_liars_[bus] | (static_cast<int>(row >= 0) & passed[std::max(row, 0)]);
+  }
   const BranchIndex branches = layout_.rows->branch_count();
   links_.resize(branches);
   std::size_t count = 0;

@@ -3,7 +3,6 @@
 #include <unordered_map>
 #include <utility>
 
-#include "estimation/signed/signed_state.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/status/lone_voltages.hpp"
 
@@ -27,14 +26,15 @@ constexpr float first_look_s = 0.25F;
 constexpr std::uint8_t first_looks = 3;  // By then a frozen reading has been seen to repeat.
 constexpr float settling_s = 1;          // Until then, the usual voltage is the plain mean.
 constexpr float averaging_s = 60;
-// A move is believed at this rate, which is above a daily load curve's, or with this time constant if that is
-// quicker.
-constexpr float believed_pu_s = 0.01F / 60;
+// The usual voltage keeps within this of one that drifts by 0.01 pu a minute, which is above a daily load
+// curve's pace. No move as small is needed to cover an error of 0.01 pu.
+constexpr float drift_lag_pu = 0.01F / 3;
+constexpr float following_drift_s = 20;
+// A larger move was no drift. With this time constant, six sigmas cover it for 11 minutes, whatever its size.
 constexpr float believing_move_s = 600;
-
-float believed_share(float move_pu, float seconds) {
-  return seconds * std::max(believed_pu_s / std::max(move_pu, 1e-9F), 1 / believing_move_s);
-}
+// While so many stations are accused, and at least this share of them, liars who aren't are to be expected.
+constexpr int crowd_stations_least = 8;
+constexpr int stations_per_crowd = 50;
 
 float length_of(std::complex<float> value) { return std::sqrt(std::norm(value)); }
 
@@ -58,6 +58,8 @@ RecentMoves::RecentMoves(const Layout& layout, const ShownTies& ties, bool widen
     : layout_(layout),
       ties_(ties),
       widens_(widens),
+      crowd_(std::max(crowd_stations_least,
+                      static_cast<int>(layout.model->stations.size()) / stations_per_crowd)),
       usual_(layout.bus_count),
       frame_of_(layout.bus_count),
       reached_(layout.bus_count + 1),
@@ -87,6 +89,13 @@ float RecentMoves::gap_s_before(Instant time) const {
   return last_ == Instant::min() ? first_gap_s : std::max(0.0F, static_cast<float>(to_seconds(time - last_)));
 }
 
+// Time is no evidence for a move while an attack is seen to go on.
+float RecentMoves::believed_share(float move_pu, float gap_s) const {
+  const float drift_share = gap_s / following_drift_s;
+  if (move_pu < drift_lag_pu * (1 + drift_share)) return std::min(drift_share, 1.0F);
+  return accused_ < crowd_ ? std::min(gap_s / believing_move_s, 1.0F) : 0;
+}
+
 RecentMoves::Phasor RecentMoves::turn_of(std::span<const BusIndex> some,
                                          std::span<const BusState> buses) const {
   Phasor sum;
@@ -107,16 +116,15 @@ void RecentMoves::begin_frame(BusIndex bus, const Frame& frame) {
   if (std::exchange(is_reached_[bus], 1) == 0) reached_[reached_count_++] = bus;
 }
 
-// Breadth first, from reached_[first] on. A checked bus on the way begins a frame of its own, as one station
-// can move it only a little. Several liars can move it by anything, and one that is found seldom comes alone.
-void RecentMoves::spread(std::size_t first, std::span<const BusState> buses, const auto& is_open) {
-  const std::size_t first_new = reached_count_;
+// Breadth first, from reached_[first] on.
+void RecentMoves::search(std::size_t first, const auto& is_open) {
   // Whether a bus is new can't be predicted, so each is written down, and kept only if it is.
-  std::size_t count = first_new;
+  std::size_t count = reached_count_;
+  const std::size_t bus_count = layout_.bus_count;
   BusIndex* const reached = reached_.data();
   BusIndex* const parents = parents_.data();
   std::uint8_t* const is_reached = is_reached_.data();
-  for (std::size_t next = first; next < count && count < buses.size(); ++next) {
+  for (std::size_t next = first; next < count && count < bus_count; ++next) {
     const BusIndex parent = reached[next];
     solver::prefetch(layout_.topology.ends_at(reached[std::min(next + 8, count - 1)]).data());
     for (const grid::BranchEnd& end : layout_.topology.ends_at(parent)) {
@@ -128,9 +136,15 @@ void RecentMoves::spread(std::size_t first, std::span<const BusState> buses, con
     }
   }
   reached_count_ = count;
-  for (std::size_t at = first_new; at < count; ++at) {
-    const BusIndex bus = reached[at];
-    const std::int32_t frame = frame_of_[bus] = frame_of_[parents[at]];
+}
+
+// To those that a search found, from reached_[first] on. A checked bus on the way begins a frame of its own,
+// as one station can move it only a little. Several liars can move it by anything, and one that is found
+// seldom comes alone.
+void RecentMoves::pass_frames_on(std::size_t first, std::span<const BusState> buses) {
+  for (std::size_t at = first; at < reached_count_; ++at) {
+    const BusIndex bus = reached_[at];
+    const std::int32_t frame = frame_of_[bus] = frame_of_[parents_[at]];
     if (accused_ > 0 || !is_reference(bus, buses[bus], BusStatus::checked)) continue;
     const Phasor first_factor = frames_[frame].first_factor;
     begin_frame(bus, {quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu), bus, first_factor,
@@ -139,21 +153,42 @@ void RecentMoves::spread(std::size_t first, std::span<const BusState> buses, con
   }
 }
 
-void RecentMoves::find_leaders(const Selection& selection, const solver::Solution& full) {
+void RecentMoves::spread(std::size_t first, std::span<const BusState> buses, const auto& is_open) {
+  const std::size_t first_found = reached_count_;
+  search(first, is_open);
+  pass_frames_on(first_found, buses);
+}
+
+void RecentMoves::find_candidates(const Selection& selection, const solver::Solution& full,
+                                  const SignedState& signed_only) {
   mark_borne_out(layout_, full, selection, borne_out_);
-  accused_ = selection.accused_stations(2);
-  if (accused_ <= 1) return;
-  speaks_against_ = borne_out_;
-  selection.for_each_demoted([&](RowIndex row) {
-    if (layout_.is_channel(row) && selection.is_accused(row))
-      speaks_against_[layout_.meters[row].seen_bus] = 1;
-  });
+  accused_ = selection.accused_stations(crowd_);
+  if (accused_ > 1) {
+    speaks_against_ = borne_out_;
+    selection.for_each_demoted([&](RowIndex row) {
+      if (layout_.is_channel(row) && selection.is_accused(row))
+        speaks_against_[layout_.meters[row].seen_bus] = 1;
+    });
+  }
+  candidates_.clear();
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    if (signed_only.variances[bus] <= square(observable_sigma_max_pu) && ties_.is_read(bus) &&
+        may_lead(bus) && std::norm(usual_[bus].voltage_pu) > square(live_voltage_min_pu))
+      candidates_.push_back(bus);
+  }
+}
+
+void RecentMoves::search_from_leaders(const Selection& selection,
+                                      const std::function<bool(BusIndex)>& is_anchored_and_live) {
+  is_reached_.assign(layout_.bus_count, 0);
+  reached_count_ = leaders_ =
+      std::ranges::copy_if(candidates_, reached_.begin(), is_anchored_and_live).out - reached_.begin();
+  for (const BusIndex bus : std::span(reached_).first(leaders_)) is_reached_[bus] = 1;
+  search(0, [&](BranchIndex branch) { return selection.branch(branch) == BranchState::open; });
 }
 
 void RecentMoves::find_frames(const Selection& selection, std::span<const BusState> buses) {
   frames_.clear();
-  reached_count_ = 0;
-  is_reached_.assign(layout_.bus_count, 0);
   const auto is_done = [&] { return reached_count_ == buses.size(); };
   const auto reached_from = [&](std::size_t first) {
     return std::span(reached_).first(reached_count_).subspan(first);
@@ -164,16 +199,14 @@ void RecentMoves::find_frames(const Selection& selection, std::span<const BusSta
     const Phasor factor = quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu);
     begin_frame(bus, {factor, bus, factor, static_cast<float>(buses[bus].sigma_pu / alarm_sigmas)});
   };
+  std::ranges::for_each(std::span(reached_).first(leaders_), begin_at);
+  pass_frames_on(leaders_, buses);
   // An island turns at its own frequency, so its own buses come first, even if they are only checked.
-  for (const BusStatus status : {BusStatus::anchored, BusStatus::checked}) {
-    const std::size_t first = reached_count_;
-    for (BusIndex bus = 0; bus < layout_.bus_count && !is_done(); ++bus) {
-      if (ties_.is_read(bus) && is_reached_[bus] == 0 && (status == BusStatus::checked || may_lead(bus)) &&
-          is_reference(bus, buses[bus], status))
-        begin_at(bus);
-    }
-    spread(first, buses, seems_open);
-  }
+  const std::size_t first_checked = reached_count_;
+  solver::for_each_flag(is_reached_, 0, [&](BusIndex bus) {
+    if (is_reference(bus, buses[bus], BusStatus::checked)) begin_at(bus);
+  });
+  spread(first_checked, buses, seems_open);
   // Or only lone. The mean of a large island is then steadier than that one sensor.
   for (BusIndex bus = 0; bus < layout_.bus_count && !is_done(); ++bus) {
     if (is_reached_[bus] != 0 || !is_reference(bus, buses[bus], BusStatus::anchored)) continue;
@@ -217,7 +250,7 @@ inline void RecentMoves::widen(BusIndex bus, float gap_s, float fading, BusState
   if (usual.watched_s == 0) return;
   const Frame& frame = frames_[frame_of_[bus]];
   float move_pu = move_of(bus, state, frame.factor);
-  move_pu *= std::max(0.0F, 1 - believed_share(move_pu, gap_s));
+  move_pu *= 1 - believed_share(move_pu, gap_s);
   if (accused_ > 0) move_pu = std::max(move_pu, peak_share * fading * usual.peak_pu);
   double sigma_pu = move_pu / sigmas_in_a_move + frame.sigma_pu;
   if (state.status == BusStatus::anchored && move_pu < anchored_move_min_pu) sigma_pu = 0;
@@ -261,15 +294,15 @@ void RecentMoves::remember(Instant time, std::span<const BusState> buses) {
   }
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     Usual& usual = usual_[bus];
-    usual.peak_pu *= fading;
     if (has_live_value(buses[bus])) {
       const Phasor miss_pu =
           quotient_of(Phasor(buses[bus].voltage_pu), frames_[frame_of_[bus]].factor) - usual.voltage_pu;
       const float move_pu = length_of(miss_pu);
-      const float most = usual.watched_s < settling_s ? 1 : believed_share(move_pu, gap_s);
-      if (usual.watched_s > 0) usual.peak_pu = std::max(usual.peak_pu, move_pu);
+      const float share =
+          usual.watched_s < settling_s ? gap_s / (usual.watched_s + gap_s) : believed_share(move_pu, gap_s);
+      if (usual.watched_s > 0) usual.peak_pu = std::max(fading * usual.peak_pu, move_pu);
       usual.watched_s = std::min(usual.watched_s + gap_s, averaging_s);
-      usual.voltage_pu += std::min({gap_s / usual.watched_s, most, 1.0F}) * miss_pu;
+      usual.voltage_pu += share * miss_pu;
       if (usual.sharp_looks < first_looks && is_sharp(bus)) usual.sharp_looks += looks;
     }
     usual.voltage_pu *= carried[frame_of_[bus]];

@@ -4,6 +4,7 @@
 #include "estimation/facts/shown_ties.hpp"
 #include "estimation/memory/learnt_steps.hpp"
 #include "estimation/selection.hpp"
+#include "estimation/signed/signed_state.hpp"
 #include "solver/solver.hpp"
 
 namespace meridian::estimation {
@@ -17,9 +18,12 @@ class RecentMoves {
   // Not `widens` in a network that is declared exact. The caller keeps `ties` up to date.
   RecentMoves(const Layout& layout, const ShownTies& ties, bool widens);
 
-  // Three steps, none of which changes what later timestamps go by. The second reads only the buses' statuses
-  // and values, and the sigmas of those that are anchored or checked.
-  void find_leaders(const Selection& selection, const solver::Solution& full);
+  // Four steps, none of which changes what later timestamps go by. The first two need no states, and the
+  // third needs final sigmas only where a bus is anchored or checked.
+  void find_candidates(const Selection& selection, const solver::Solution& full,
+                       const SignedState& signed_only);
+  void search_from_leaders(const Selection& selection,
+                           const std::function<bool(BusIndex)>& is_anchored_and_live);
   void find_frames(const Selection& selection, std::span<const BusState> buses);
   void widen(Instant time, std::span<BusState> buses, Team& team);
   // By bus: as the last widen() found them.
@@ -37,7 +41,7 @@ class RecentMoves {
   struct Usual {
     Phasor voltage_pu;
     float watched_s = 0;
-    float peak_pu = 0;             // Its largest move of the last seconds, fading.
+    float peak_pu = 0;             // Its largest move of the last seconds in which it had a value, fading.
     std::uint8_t sharp_looks = 0;  // Timestamps at which it had a narrow sigma, up to the first few.
   };
   // What a confirmed bus gives the buses that are seen from it.
@@ -49,6 +53,8 @@ class RecentMoves {
   };
 
   void begin_frame(BusIndex bus, const Frame& frame);
+  void search(std::size_t first, const auto& is_open);
+  void pass_frames_on(std::size_t first, std::span<const BusState> buses);
   void spread(std::size_t first, std::span<const BusState> buses, const auto& is_open);
   void widen(BusIndex bus, float gap_s, float fading, BusState& state);
   [[nodiscard]] Phasor turn_of(std::span<const BusIndex> some, std::span<const BusState> buses) const;
@@ -59,18 +65,22 @@ class RecentMoves {
   [[nodiscard]] bool is_sharp(BusIndex bus) const;
   [[nodiscard]] float move_of(BusIndex bus, const BusState& state, Phasor factor) const;
   [[nodiscard]] float gap_s_before(Instant time) const;
+  [[nodiscard]] float believed_share(float move_pu, float gap_s) const;
 
   const Layout& layout_;
   const ShownTies& ties_;
   bool widens_;
+  int crowd_;            // So many accused stations show an attack.
   Stream<Usual> usual_;  // By bus.
   Instant last_ = Instant::min();
 
   // Of the timestamp in hand.
-  int accused_ = 0;  // Stations, counted up to two.
+  int accused_ = 0;  // Stations, counted up to a crowd.
   // By bus.
   Flags borne_out_;
-  Flags speaks_against_;  // It is borne out, or an accused channel sees it.
+  Flags speaks_against_;              // It is borne out, or an accused channel sees it.
+  std::vector<BusIndex> candidates_;  // They lead a frame if they turn out to be anchored.
+  std::size_t leaders_ = 0;           // The first so many of `reached_`.
   std::vector<Frame> frames_;
   std::vector<std::int32_t> frame_of_;  // By bus.
   std::vector<BusIndex> reached_;       // The first `reached_count_` of these, in order.
