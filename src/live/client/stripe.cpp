@@ -31,6 +31,7 @@ constexpr Duration elsewhere_heeded =
 // Past the deadline it is most likely we who are behind, and a second copy would add to that.
 constexpr Duration late_grace_least = 1s;
 constexpr Duration late_stall_span = 400ms;
+constexpr Duration narrow_span = 3s;  // After a gateway has skipped a timestamp for want of room.
 constexpr Duration home_pause_least = 100ms, home_pause_max = 32s, short_stay = 500ms;
 constexpr std::size_t reports_max = 64;
 constexpr Slot records_attended = 4;  // After one that is later than usual.
@@ -365,7 +366,12 @@ void Stripe::on_skip(Link& link, wire::CellSkip message) {
   std::ignore = checked_time_of(message.skip.slot);
   if (message.skip.until_slot > 0) note_reading(message.skip.until_slot - 1);
   // This gateway hears the estimators, and to try others would only add handshakes to their trouble.
-  if (message.skip.reason == overloaded && is_fresh(message.skip.slot)) note_news(link);
+  const bool is_narrow = message.skip.reason == narrow_link;
+  if ((is_narrow || message.skip.reason == overloaded) && is_fresh(message.skip.slot)) note_news(link);
+  if (is_narrow && &link == active_) {
+    if (link.last_heard > narrow_until_) narrow_since_ = link.last_heard;
+    narrow_until_ = link.last_heard + narrow_span;
+  }
   feed_.merger.add(link.gateway.name, std::move(message.skip), message.cell);
   feed_.advance(this);
 }
@@ -545,7 +551,7 @@ void Stripe::note_completion(Slot slot, Link& sender, Duration steady) {
 void Stripe::return_home(Slot handed_over, Duration steady) {
   if (active_ == home_) at_home_ = steady;
   if (at_home_ - came_home_ > interval_ + short_stay) home_pause_ = home_pause_least;
-  if (steady - at_home_ < home_pause_ || grace_.is_lengthened(steady) ||
+  if (steady - at_home_ < home_pause_ || steady < narrow_until_ || grace_.is_lengthened(steady) ||
       home_->offered < handed_over - feed_.options.filter.every)
     return;
   active_ = home_;
@@ -560,6 +566,10 @@ Duration Stripe::race_time(Link& link, bool is_late, Duration steady) {
   const auto better =
       std::ranges::find_if(link.reports, [this](const Report& one) { return offers_more(one); });
   if (better == link.reports.end() || !feed_.merger.next_slot()) return Duration::max();
+  // This standby did no better while the link fell behind, and its copies would only share that link.
+  if (steady < narrow_until_ && active_ != nullptr && &link != active_ && active_->channel &&
+      link.dialled < narrow_since_)
+    return std::max(better->heard, active_->last_heard + late_stall_span);
   const bool is_skipped = feed_.merger.has_skip_of_a_cell(better->slot, all_but(better->skipped_cells));
   if (is_skipped && !better->skipped_cells.empty()) {
     shared_until_ = link.shares_until = steady + sharing_span;
