@@ -46,5 +46,5 @@ and its hash in the full-size storm's profile.
 ## Not built
 
 A twin could also leave its frames undecoded until it is needed. By that profile it would save about 0.25 cores of 16, and add the decoding
-and the signatures to each takeover. Votes that go only to the proposer would save about a fifth of the messages between replicas, and cost a
+and the signatures to each takeover. It was [built later](reading-a-timestamp.md). Votes that go only to the proposer would save about a fifth of the messages between replicas, and cost a
 crossing before the others know what the next timestamp needs.
