@@ -4,6 +4,7 @@
 #include <random>
 
 #include "estimation/fixtures.hpp"
+#include "estimation/layout.hpp"
 #include "estimation/memory/memory.hpp"
 
 namespace meridian::estimation {
@@ -130,7 +131,8 @@ class FarDispute : public ::testing::Test {
  protected:
   void SetUp() override {
     Slot frame = -600;
-    for (const grid::ChannelIndex channel : Layout(model_).signed_channels) {
+    const Layout layout(model_);
+    for (const grid::ChannelIndex channel : layout.signed_channels) {
       remembered_ = {};
       dispute(channel_ = channel);
       if (!is_flagged(solve(frame++))) continue;

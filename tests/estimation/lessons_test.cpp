@@ -44,7 +44,7 @@ TEST(Lessons, SpareTheOtherSolversTheRoundsOfAnAttacksStart) {
 }
 
 TEST(Lessons, HoldOnlyUnsignedRowsThatTwoTimestampsConvicted) {
-  const grid::ModelPtr model = testing::trial_grid();
+  const grid::ModelPtr& model = testing::trial_grid();
   const simulation::World world(model, {}, {.start = testing::trial_start});
   const int signed_row = std::ranges::find_if(model->stations, &grid::Station::is_signed)->first_channel;
   const int row = std::ranges::find_if_not(model->stations, &grid::Station::is_signed)->first_channel;
