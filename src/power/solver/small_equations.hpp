@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -8,8 +7,8 @@
 
 namespace meridian::solver {
 
-// The normal equations of a few hundred unknowns at most, with no analysis beforehand. The unknowns
-// with the fewest ties are eliminated first, and only the entries that are there are touched.
+// The normal equations of a few hundred unknowns at most, with no analysis beforehand. Unknowns are
+// eliminated from the last on, so the work is least if they are numbered breadth first.
 class SmallEquations {
  public:
   struct Entry {
@@ -28,19 +27,9 @@ class SmallEquations {
  private:
   static constexpr int start_of(int row) { return row * (row + 1) / 2; }
 
-  [[nodiscard]] std::span<std::uint64_t> ties_of(int unknown) {
-    return std::span(ties_).subspan(static_cast<std::size_t>(unknown) * words_, words_);
-  }
-  void list_ties(int unknown);
-  void eliminate(int unknown);
-
   int size_ = 0;
-  std::size_t words_ = 0;
-  std::vector<Pair> matrix_;  // The lower triangle, by rows. It is zero wherever there is no tie.
-  // By unknown, a bit for each that it has an entry with, itself too. Empty once it is eliminated.
-  std::vector<std::uint64_t> ties_;
-  std::vector<int> columns_;     // The bits of one unknown.
-  std::vector<Pair> pivot_row_;  // As those.
+  std::vector<Pair> matrix_;  // The lower triangle, by rows.
+  std::vector<int> columns_;
 };
 
 }  // namespace meridian::solver
