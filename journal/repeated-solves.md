@@ -46,7 +46,7 @@ So we left the kernels, and removed what was done beside them and the solves tha
 | Change | By itself |
 |---|---|
 | Observability is kept, and worked out again only in the pockets that a change touches | All of a storm check's analyses take 0.35 ms in place of 2.8. Each full solve's serial part is about 0.33 ms shorter, and the head start that hid some of it is deleted. |
-| The first full solve is factored beside the sides, on the guess that they take out what they did last time | On four threads, from the sides' end to the first solution takes 0.77 ms in place of 1.55. It costs a copy of the problem, and a second factorisation of the tasks in which the guess was wrong. |
+| The first full solve is factored beside the sides, on the guess that they take out what they did last time | On four threads, from the sides' end to the first solution takes 0.77 ms in place of 1.55, of which about 0.15 is the first change's. It costs a copy of the problem, and a second factorisation of the tasks in which the guess was wrong. |
 | The solution is set aside while taps are held, and taken back | Releasing them takes 0.19 ms in place of 0.73 on four threads, if nothing was blamed meanwhile. Three of eight grids held taps in nearly every timestamp, and a fourth in 43%. It costs about 3 MB. |
 | The residual test's loops over zero injections, tap changers and fixed taps are shared out, and most idle branches are cleared by their two rows alone | About 0.15 ms in place of 0.3 on four threads, from single timelines. No gain on one thread. |
 
