@@ -59,9 +59,9 @@ std::string Captions::bus(std::int32_t number) const {
 }
 
 std::optional<BranchEnd> Captions::find_end(std::string_view key) const {
-  const char* const end = key.data() + key.size();
+  const char *const start = std::to_address(key.begin()), *const end = std::to_address(key.end());
   std::int32_t near = 0, far = 0;
-  const auto [dash, near_error] = std::from_chars(key.data(), end, near);
+  const auto [dash, near_error] = std::from_chars(start, end, near);
   if (near_error != std::errc{} || dash == end || *dash != '-') return std::nullopt;
   const auto [slash, far_error] = std::from_chars(dash + 1, end, far);
   if (far_error != std::errc{} || (slash != end && *slash != '/')) return std::nullopt;

@@ -25,6 +25,7 @@ std::vector<Finder::Match> Finder::buses(std::string_view word) const {
       buses.push_back(network.equipment ? network.equipment->nodes[node].bus : node);
   }
   std::vector<Match> matches;
+  matches.reserve(buses.size());
   for (const BusIndex bus : buses)
     matches.push_back({network.buses[bus].number, captions_.bus(network.buses[bus].number)});
   return matches;

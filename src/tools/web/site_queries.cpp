@@ -23,9 +23,9 @@ Json as_columns(const std::vector<Row>& rows, Describe describe) {
 std::vector<bool> covered_buses(const grid::Model& model) {
   grid::Coverage coverage(model.network);
   for (const grid::BusSet& sight : grid::sights_of_stations(model)) coverage.add(sight);
-  std::vector<bool> covered;
+  std::vector<bool> covered(model.network.buses.size());
   for (grid::BusIndex bus = 0; bus < std::ssize(model.network.buses); ++bus)
-    covered.push_back(coverage.known(bus));
+    covered[bus] = coverage.known(bus);
   return covered;
 }
 
