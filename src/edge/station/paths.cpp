@@ -415,6 +415,7 @@ void Paths::choose_live_paths() {
     }
     path.live = is_live;
   }
+  if (live != live_paths_) well_for_ = std::min(well_for_, 0us);
   good_paths_ = good;
   live_paths_ = live;
 }
@@ -477,8 +478,10 @@ void Paths::tend_spares(PathSet unused) {
   const auto thrives = [&](const Path& path) { return path.live && path.is_thriving(clock_); };
   const bool is_well = std::ranges::count_if(paths_, thrives) >= required_;
   has_been_well_ |= is_well;
-  const bool is_cut_off = has_been_well_ && live_paths_ == 0;
-  if (!is_well) settled_at_ = std::max(settled_at_, clock_ + (is_cut_off ? standby_delay_after_outage : 0s));
+  if (has_been_well_ && live_paths_ == 0) well_for_ = -standby_delay_after_outage;
+  // Hiccups only put the dial off by their length, or a busy site's stations would never make it.
+  const Duration passed = clock_ - std::exchange(spares_tended_at_, clock_);
+  if (is_well) well_for_ += passed;
   bool has_one = !spare_delay_;
   while (Path* next = best_of(unused, live_paths_, true)) {
     Path& path = *next;
@@ -489,7 +492,7 @@ void Paths::tend_spares(PathSet unused) {
       if (path.phase != Phase::idle && has_lingered) hang_up(path);
       continue;
     }
-    if (clock_ - settled_at_ >= *spare_delay_) dial_if_due(path);
+    if (is_well && well_for_ >= *spare_delay_) dial_if_due(path);
     if (path.phase == Phase::open && !path.asked_to_stand_by && (path.in_flight.empty() || has_lingered))
       ask_to_stand_by(path);
     // One of an earlier release stays open, and so is as ready.

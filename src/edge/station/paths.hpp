@@ -95,7 +95,8 @@ class Paths {
   StationId station_ = 0;
   Duration spare_wanted_until_{};
   std::optional<Duration> spare_delay_;  // If it keeps one ready: how long after its paths have become good.
-  Duration settled_at_{};
+  Duration well_for_{};  // In all, since its live paths last changed. An outage leaves a debt.
+  Duration spares_tended_at_{};
   bool has_been_well_ = false;
   RollCall roll_call_;
   PathSet good_paths_ = 0;
