@@ -45,7 +45,7 @@ Counting only convictions within 20 or 40 ms of each other, in place of 250, gai
 | The signed solve without disputed rows factors only what has changed since the timestamp's first | That second solve takes 2.1% of a check, where the first takes 3.2%. |
 | The full solve guesses from the verdicts of the signed head start | It isn't repeated when those change. Not measured by itself, and it helps only if the head start is done in time. |
 
-Paired grades of the storm, with five solvers, from 2.9 s on. The first pair lacks the limit on neighbourhoods.
+Paired grades of the storm, with five solvers, from 2.9 s on. The first pair lacks the limit on neighbourhoods, and both have the ordering that was taken back.
 
 | 20 fresh seeds each | Wrong values; outside a bound | Unusable | Bad channels named | Determined buses with no value | Honest channels excluded; flagged |
 |---|---|---|---|---|---|
@@ -78,7 +78,7 @@ So a correction is a whole check on one thread, and gains only what the check do
 | Case, on one thread | Processor time, ms | Cause |
 |---|---|---|
 | Calm | 21 | |
-| The start of `hidden-bend` | 53 | The fit of 3,500 buses takes about half of a test stage of 11 to 18 ms, and no team shares it. It recurs at ten timestamps, as no lesson has it. |
+| The start of `hidden-bend` | 53 | The fit of 3,500 buses takes over half of a test stage of 11 to 18 ms, and no team shares it. It recurs at ten timestamps, as no lesson has it. |
 | The start of `gaps-and-bent` | 59 | Four rounds, at three timestamps |
 | The start of `all-unsigned-forged` | 69 | The sides |
 
