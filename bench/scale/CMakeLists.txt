@@ -12,3 +12,6 @@ target_link_libraries(sendings_bench PRIVATE meridian_rig)
 
 add_executable(decisions_bench recorded_decisions.cpp)
 target_link_libraries(decisions_bench PRIVATE meridian_rig meridian_agreement meridian_changes)
+
+add_executable(phases_bench phases_of_machines.cpp)
+target_link_libraries(phases_bench PRIVATE meridian_age)

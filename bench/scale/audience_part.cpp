@@ -3,6 +3,7 @@
 
 #include "base/disk.hpp"
 #include "base/log.hpp"
+#include "base/trace.hpp"
 #include "cli/world_options.hpp"
 #include "rig/audience.hpp"
 
@@ -156,6 +157,7 @@ int main(int argc, char** argv) {
   cli::add_world_options(app, options.world);
   CLI11_PARSE(app, argc, argv);
   log::configure("bench");
+  trace::join_as(0);
   try {
     return bench::run(options);
   } catch (const Error& error) {

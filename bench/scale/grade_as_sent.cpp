@@ -3,6 +3,7 @@
 
 #include <fmt/ranges.h>
 
+#include <deque>
 #include <future>
 
 #include "base/disk.hpp"
@@ -91,20 +92,23 @@ void run(const Options& options) {
   std::erase_if(all, [&](const Claims& claims) { return claims.slot < from || claims.slot >= until; });
   if (all.empty()) throw Error("{}: it has no estimate of that time", options.claims.string());
 
-  const auto read_records = [&](const std::vector<std::filesystem::path>& records) {
-    Departures departures(*site, world, from, until, std::max(options.share_of, 1));
+  // Each owes no more than the one before.
+  std::deque<std::pair<std::string_view, Departures>> bases;
+  const auto add_basis = [&](std::string_view name, const std::vector<std::filesystem::path>& records) {
+    const int share_of = std::max(options.share_of, 1);
+    Departures& departures = bases
+                                 .emplace_back(std::piecewise_construct, std::tuple(name),
+                                               std::tie(*site, world, from, until, share_of))
+                                 .second;
     strike_concentrators(*site, options, departures);
     for (const std::filesystem::path& record : records) departures.read(record, options.share_of > 0);
     // A share has only what was in time. Frames that it lacks count as tardy, and too many void the run.
     if (options.share_of == 0) departures.require_every_station();
-    return departures;
   };
-  // Each owes no more than the one before.
-  std::vector<std::pair<std::string_view, Departures>> bases;
-  bases.emplace_back("sent", read_records(options.records));
+  add_basis("sent", options.records);
   if (!options.arrivals.empty()) {
-    bases.emplace_back("arrived", read_records(options.arrivals));
-    bases.emplace_back("surely arrived", read_records(options.sure_arrivals));
+    add_basis("arrived", options.arrivals);
+    add_basis("surely arrived", options.sure_arrivals);
   }
 
   std::vector<std::string> rows(all.size());

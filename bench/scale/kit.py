@@ -106,6 +106,7 @@ def parse() -> argparse.Namespace:
     running.add_argument("--probe-ms", type=float, default=2,
                          help="how often to time the way to the concentrators; 0: never")
     running.add_argument("--share-packets", action=argparse.BooleanOptionalAction, help="as in the plan")
+    running.add_argument("--phases", action="store_true", help="keep marks for phases_bench")
     return parser.parse_args()
 
 
@@ -119,7 +120,7 @@ def main() -> None:
     if options.command == "prepare":
         machine.prepare(options.set_clock)
     elif options.command == "run":
-        names = "label", "seconds", "warm_up", "scenario", "fail", "lose_zone", "probe_ms", "share_packets"
+        names = "label seconds warm_up scenario fail lose_zone probe_ms share_packets phases".split()
         options.fail = NODE_ROLES if options.fail == [] else options.fail or []
         machine.run({name: getattr(options, name) for name in names} | {"from": options.at + options.warm_up})
     elif options.command == "floor":

@@ -26,6 +26,7 @@ CLOCK_PORT, FILES_PORT = 8123, 8124
 LINGERING_S = 900  # After a run, what the check needs ends by itself.
 SCENARIO_LEAD_S = 10  # By then all the storm's attacks have begun.
 LOG_BYTES = 200_000  # Of the end of each machine's logs, before compression.
+MARKS_BYTES = 32 << 20  # For the busiest machine of a site of one cell, over three minutes.
 NTP_EPOCH_S = 2_208_988_800
 
 Result = TypeVar("Result")
@@ -186,6 +187,10 @@ class Machine:
         commands = self.commands(run) | self.probe(run)
         self.begin(run["from"] - run["warm_up"])
         (files / "run.json").write_text(json.dumps(run))
+        marks = Path("/dev/shm", f"meridian-trace-{os.getpid()}")
+        if run["phases"]:
+            marks.write_bytes(bytes(MARKS_BYTES))
+            self.environment["MERIDIAN_TRACE"] = f"/{marks.name}"
 
         def start_all() -> None:
             for name, words in commands.items():
@@ -219,6 +224,9 @@ class Machine:
             "machine": self.name, "of_machines": len(self.plan["roles"]), "failed": died,
             "clock_errors_ms": errors_ms, "limits": self.plan["limits"],
             "transits_ms": transit.count_ms(files / "probes", run["from"], until)}).encode())
+        if run["phases"]:
+            self.keep(run["label"], "marks", marks.read_bytes())
+            marks.unlink()
         logs = sorted(files.glob("*.log"))
         self.keep(run["label"], "log", b"".join(log.read_bytes()[-LOG_BYTES // len(logs):] for log in logs))
         for file in files.glob("ages.*"):

@@ -10,9 +10,11 @@
 #include <array>
 #include <atomic>
 #include <cstdlib>
+#include <cstring>
 #include <map>
 #include <utility>
 
+#include "base/disk.hpp"
 #include "base/error.hpp"
 
 namespace meridian::trace {
@@ -146,6 +148,16 @@ std::vector<Mark> Recording::marks(Slot from, Slot until) const {
   }
   std::ranges::stable_sort(marks, {}, &Mark::time);
   return marks;
+}
+
+void read_marks(const std::filesystem::path& file, Slot from, Slot until, std::vector<Mark>& marks) {
+  const std::string content = read_file(file);
+  for (std::size_t at = sizeof(Place); at + sizeof(Place) <= content.size(); at += sizeof(Place)) {
+    Mark mark;
+    std::memcpy(&mark, &content[at], sizeof mark);
+    if (content[at + sizeof mark] != 0 && mark.step < Step::count && mark.slot >= from && mark.slot < until)
+      marks.push_back(mark);
+  }
 }
 
 }  // namespace meridian::trace

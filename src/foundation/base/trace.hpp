@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <span>
 #include <vector>
 
@@ -95,5 +96,9 @@ class Recording {
  private:
   std::string name_;
 };
+
+// On separate machines, each has a shared memory object of zeros that $MERIDIAN_TRACE names. This appends the
+// marks in a copy of one.
+void read_marks(const std::filesystem::path& file, Slot from, Slot until, std::vector<Mark>& marks);
 
 }  // namespace meridian::trace

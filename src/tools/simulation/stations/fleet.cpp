@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "base/trace.hpp"
 #include "net/run_on.hpp"
 
 namespace meridian::simulation {
@@ -46,6 +47,7 @@ struct Fleet::Thread {
 Fleet::Fleet(const site::SitePtr& site, const WorldPtr& world, const FleetOptions& options) {
   allow_many_files();
   if (site->trial) share_machine_with_site();
+  trace::join_as(0);
   auto stations = stations_of_part(world->model(), options.part, options.parts);
   std::erase_if(stations, [&](grid::StationIndex station) {
     const std::vector<CellId>& cells = world->model().stations[station].cells;
