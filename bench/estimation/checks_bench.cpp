@@ -285,6 +285,12 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, const Ch
     Grade grade = grader.grade(world, slot, answer);
     if (options.recompute_every > 0 && result.all.slots % options.recompute_every == 0)
       recomputer.check(world, slot, answer, grade);
+    if (options.list && grade.unusable_slots > 0)
+      fmt::print(
+          "    frame {}: unusable, with {} of {} honest channels out, and of {} buses {} lost and {} "
+          "contested\n",
+          slot - options.start(), grade.honest_missing + grade.honest_excluded, grade.honest,
+          grade.determined, grade.lost, grade.needlessly_contested);
     result.all.add(grade);
     if (result.first.slots == 0) result.first = result.all;
   }
@@ -393,7 +399,7 @@ int main(int argc, char** argv) {
   app.add_flag("--weather", options.weather, "Add a swing, and 14% of the stations silent or late");
   app.add_flag("--baseline", options.baseline, "Also run largest-residual removal on the first timestamp");
   app.add_flag("--reasons", options.reasons, "Count the findings by reason");
-  app.add_flag("--list", options.list, "Print each wrong value");
+  app.add_flag("--list", options.list, "Print each wrong value and unusable estimate");
   app.add_flag("--digest", options.digest, "Print a hash of the estimates, to see that a change kept them");
   app.add_flag("--stages", options.stages, "Print each stage's times, and the slowest timestamps");
   meridian::cli::add_grid_options(app, options.truth);

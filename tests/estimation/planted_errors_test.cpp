@@ -260,6 +260,18 @@ TEST(PlantedErrors, TheTrueCauseIsNamedWhereAnotherHappensToFit) {
     EXPECT_EQ(tallies.begin()->second.named, 1) << what;
   }
   EXPECT_EQ(judge_planted(203696, 1, 1).first.at("ratio").named, 1) << "a voltage too low to test";
+  EXPECT_EQ(judge_planted(400459, 1, 1).first.at("exchanged").named, 1) << "an exchange that barely shows";
+}
+
+TEST(PlantedErrors, NoRemedyIsProposedWhereTwoOtherMistakesFitToo) {
+  const std::map<int, std::string_view> seeds{
+      {20011, "two false currents at one bus, against two sound ones at the next"},
+      {20187, "two turned stations, against the sound one between them"},
+      {30419, "the same, with more of the model in doubt"},
+      {40035, "an impedance and a slight ratio, against one ratio on two currents"},
+      {41515, "two impedances, against one ratio on three currents"},
+      {42359, "a ratio and an impedance, against that ratio on two currents"}};
+  for (const auto& [seed, what] : seeds) EXPECT_EQ(judge_planted(seed, 1, 4).second, 0) << what;
 }
 
 // Two errors side by side can leave just the readings of one other.

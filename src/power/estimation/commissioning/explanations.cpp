@@ -172,12 +172,15 @@ std::vector<Explanation> try_suspects(const Misfit& misfit, const Suspects& susp
     const RowChange injection{misfit.layout().rows->zero_injection_row(index), 1};
     tried.push_back({bus, {}, index, misfit.respond_to({&injection, 1}).gain()});
   }
+  std::erase_if(tried, [&](const Explanation& one) {
+    return std::ranges::find_first_of(one.channels, misfit.presumed_sound) != one.channels.end();
+  });
   return tried;
 }
 
-// The branches and their currents that meet a cause of the worst row's misfit, and that `tried` didn't have
-// yet. Rows are weighted by what they read, so those that read little are too firm for their own misfit to
-// show in them.
+// The branches, their currents and the exchanges of those that meet a cause of the worst row's misfit, and
+// that `tried` didn't have yet. Rows are weighted by what they read, so those that read little are too firm
+// for their own misfit to show in them.
 Suspects take_suspects_beside(const Misfit& misfit, const std::vector<Explanation>& best_first,
                               double worst_score, Suspects& tried) {
   const Layout& layout = misfit.layout();
@@ -192,11 +195,17 @@ Suspects take_suspects_beside(const Misfit& misfit, const std::vector<Explanatio
   }
   Suspects beside;
   for (const BusIndex bus : buses) {
+    Suspects here;
     for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
       if (tried.branches.insert(end.branch).second) beside.branches.insert(end.branch);
       for (const ChannelIndex channel : layout.currents_on[end.branch]) {
         if (tried.sets.insert({channel}).second) beside.sets.insert({channel});
+        if (layout.meters[channel].bus == bus && misfit.in_use[channel] != 0)
+          here.add_channel(misfit, channel);
       }
+    }
+    for (const auto& pair : here.pairs) {
+      if (tried.pairs.insert(pair).second) beside.pairs.insert(pair);
     }
   }
   return beside;
@@ -235,14 +244,24 @@ void drop_far_fetched(Misfit& misfit, std::vector<Explanation>& tied) {
   });
 }
 
+// By how much it must fit better than a rival. One wrong impedance looks much like a ratio on several
+// currents, and a second, slight mistake can make up the difference.
+double lead_needed_by(const Misfit& misfit, const Explanation& one) {
+  const bool is_of_several_currents =
+      one.kind == Explanation::Kind::factor && one.channels.size() > 1 && !misfit.has_a_voltage(one.channels);
+  return is_of_several_currents ? 2 * alarm_score : misfit_tie_margin;
+}
+
 // Where one factor fits some channels and a few more, those few are wrong only if that fits clearly better.
-bool gives_way_to(const Explanation& one, const Explanation& other) {
+bool gives_way_to(const Misfit& misfit, const Explanation& one, const Explanation& other) {
   constexpr auto factor = Explanation::Kind::factor;
   if (one.kind != factor || other.kind != factor || one.channels == other.channels ||
       std::abs(one.factor - other.factor) > plausible_sigmas * std::max(one.sigma, other.sigma))
     return false;
-  if (std::ranges::includes(one.channels, other.channels)) return one.gain <= other.gain + misfit_tie_margin;
-  return std::ranges::includes(other.channels, one.channels) && other.gain > one.gain + misfit_tie_margin;
+  if (std::ranges::includes(one.channels, other.channels))
+    return one.gain <= other.gain + lead_needed_by(misfit, one);
+  return std::ranges::includes(other.channels, one.channels) &&
+         other.gain > one.gain + lead_needed_by(misfit, other);
 }
 
 }  // namespace
@@ -293,12 +312,13 @@ std::vector<Explanation> explain_worst_misfit(Misfit& misfit) {
                       std::back_inserter(tried));
     std::ranges::stable_sort(tried, std::greater(), &Explanation::gain);
   }
-  const double tied_gain = tried.front().gain - misfit_tie_margin;
+  const double tied_gain = tried.front().gain - lead_needed_by(misfit, tried.front());
   std::erase_if(tried, [&](const Explanation& one) { return one.gain < tied_gain; });
   drop_far_fetched(misfit, tried);
   std::vector<Explanation> fitting;
   std::ranges::copy_if(tried, std::back_inserter(fitting), [&](const Explanation& one) {
-    return std::ranges::none_of(tried, [&](const Explanation& other) { return gives_way_to(one, other); });
+    return std::ranges::none_of(tried,
+                                [&](const Explanation& other) { return gives_way_to(misfit, one, other); });
   });
   return fitting.empty() ? tried : fitting;
 }

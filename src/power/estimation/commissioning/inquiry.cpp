@@ -1,6 +1,7 @@
 #include "estimation/commissioning/inquiry.hpp"
 
 #include <deque>
+#include <set>
 
 #include "estimation/commissioning/explanations.hpp"
 #include "estimation/limits.hpp"
@@ -13,8 +14,6 @@ namespace {
 class Inquiry {
  public:
   explicit Inquiry(Misfit& misfit) : misfit_(misfit), layout_(misfit.layout()), read_pu_(misfit.values_pu) {
-    std::ranges::fill(misfit_.doubted_branches, 0);
-    std::ranges::fill(misfit_.doubted_buses, 0);
     set_misfits_aside(0);
   }
 
@@ -46,26 +45,20 @@ class Inquiry {
     return suspects;
   }
 
-  void set_doubted(const WiringFault& suspects, bool doubted) {
-    for (const ChannelIndex channel : suspects.channels) misfit_.in_use[channel] = doubted ? 0 : 1;
-    for (const BranchIndex branch : suspects.branches) misfit_.doubted_branches[branch] = doubted ? 1 : 0;
-    for (const BusIndex bus : suspects.buses) misfit_.doubted_buses[bus] = doubted ? 1 : 0;
-  }
-
   void set_misfits_aside(int splits) {
     for (auto found = explain_worst_misfit(misfit_); !found.empty(); found = explain_worst_misfit(misfit_))
-      set_doubted(aside_.emplace_back(Aside{all_of(found), splits}).suspects, true);
+      misfit_.set_doubted(aside_.emplace_back(Aside{all_of(found), splits}).suspects, true);
   }
 
   void judge(const Aside& aside) {
-    set_doubted(aside.suspects, false);
+    misfit_.set_doubted(aside.suspects, false);
     const std::vector<Explanation> found = explain_worst_misfit(misfit_);
     if (found.empty()) return;
     const WiringFault suspects = all_of(found);
-    set_doubted(suspects, true);
+    misfit_.set_doubted(suspects, true);
     if (!explain_worst_misfit(misfit_).empty()) {
       if (aside.splits == splits_max) {
-        set_doubted(suspects, false);
+        misfit_.set_doubted(suspects, false);
         return leave_undecided(aside.suspects);
       }
       set_misfits_aside(aside.splits + 1);
@@ -75,7 +68,7 @@ class Inquiry {
     if (withdraw_verdicts_on(suspects) || found.size() > 1 || suspects.channels.empty())
       return leave_undecided(suspects);
 
-    set_doubted(suspects, false);
+    misfit_.set_doubted(suspects, false);
     const std::vector<Complex> before_pu = misfit_.values_pu;
     WiringFault fault = mend(found.front());
     if (fault.cause != WiringCause::undecided && explain_worst_misfit(misfit_).empty())
@@ -84,7 +77,7 @@ class Inquiry {
     if (fault.cause == WiringCause::undecided || suspects.channels.size() == 1 || aside.splits == splits_max)
       return leave_undecided(suspects);
     // It was only the nearest that one cause came to several.
-    set_doubted(suspects, true);
+    misfit_.set_doubted(suspects, true);
     for (const ChannelIndex channel : suspects.channels)
       aside_.push_back({{WiringCause::undecided, {channel}}, aside.splits + 1});
   }
@@ -100,7 +93,9 @@ class Inquiry {
            }) > 0;
   }
 
-  void leave_undecided(const WiringFault& suspects) { set_doubted(undecided_.emplace_back(suspects), true); }
+  void leave_undecided(const WiringFault& suspects) {
+    misfit_.set_doubted(undecided_.emplace_back(suspects), true);
+  }
 
   // The verdict, and any branch that it names, if one channel's reading may be sound and of another place.
   std::optional<std::pair<WiringCause, BranchIndex>> find_misplacement(const WiringFault& fault,
@@ -136,7 +131,7 @@ class Inquiry {
     std::vector<Complex>& values_pu = misfit_.values_pu;
     const auto give_up = [&](WiringCause cause, BranchIndex branch = -1) {
       WiringFault fault{cause, channels, 1, branch};
-      set_doubted(fault, true);
+      misfit_.set_doubted(fault, true);
       return fault;
     };
     if (explanation.kind == Explanation::Kind::exchange) {
@@ -184,10 +179,75 @@ class Inquiry {
   std::vector<WiringFault> decided_, undecided_;
 };
 
+// The buses whose voltages have a part in its suspects, and their neighbours.
+std::set<BusIndex> buses_near(const Layout& layout, const WiringFault& fault) {
+  std::set<BusIndex> own(fault.buses.begin(), fault.buses.end());
+  for (const ChannelIndex channel : fault.channels) own.insert(layout.meters[channel].bus);
+  for (const BranchIndex branch : fault.branches)
+    own.insert({layout.branches[branch].from, layout.branches[branch].to});
+  std::set<BusIndex> near = own;
+  for (const BusIndex bus : own)
+    near.insert(layout.neighbours_of[bus].begin(), layout.neighbours_of[bus].end());
+  return near;
+}
+
+// The places of the faults within two branches of that one or of those, with its own.
+std::set<std::size_t> cluster_of(std::span<const std::set<BusIndex>> near, std::size_t centre) {
+  std::set cluster{centre};
+  for (int ring = 0; ring < 2; ++ring) {
+    std::set<BusIndex> buses;
+    for (const std::size_t one : cluster) buses.insert(near[one].begin(), near[one].end());
+    for (std::size_t other = 0; other < near.size(); ++other) {
+      if (std::ranges::any_of(near[other], [&](BusIndex bus) { return buses.contains(bus); }))
+        cluster.insert(other);
+    }
+  }
+  return cluster;
+}
+
+// An inquiry takes the worst misfit first. Where two mistakes agree with each other, it may blame the sound
+// channels between them, and then needs further causes for all that spoke for those. So a remedy among such
+// leftovers is withheld if fewer are left with its channels taken for sound. One for several channels can
+// take up more of a misfit, so it must also need fewer causes than that rival does.
+void withhold_contested_remedies(Misfit& misfit, std::span<const Complex> read_pu,
+                                 std::vector<WiringFault>& faults) {
+  constexpr int leftovers_min = 2;
+  std::vector<std::set<BusIndex>> near;
+  near.reserve(faults.size());
+  for (const WiringFault& fault : faults) near.push_back(buses_near(misfit.layout(), fault));
+  const std::vector<WiringFault> found = faults;
+  for (std::size_t at = 0; at < found.size(); ++at) {
+    if (!found[at].has_remedy()) continue;
+    const std::set<std::size_t> cluster = cluster_of(near, at);
+    const auto leftovers =
+        std::ranges::count(cluster, false, [&](std::size_t one) { return found[one].has_remedy(); });
+    if (leftovers < leftovers_min) continue;
+    const std::tuple kept(misfit.values_pu, misfit.in_use, misfit.doubted_branches, misfit.doubted_buses);
+    for (const std::size_t one : cluster) {
+      misfit.set_doubted(found[one], false);
+      for (const ChannelIndex channel : found[one].channels) misfit.values_pu[channel] = read_pu[channel];
+    }
+    misfit.presumed_sound = found[at].channels;
+    const std::vector<WiringFault> rivals = Inquiry(misfit).judge();
+    misfit.presumed_sound.clear();
+    const bool is_as_good = std::ranges::count(rivals, false, &WiringFault::has_remedy) < leftovers ||
+                            (found[at].channels.size() > 1 && rivals.size() <= cluster.size());
+    const bool is_contested = is_as_good && explain_worst_misfit(misfit).empty();
+    std::tie(misfit.values_pu, misfit.in_use, misfit.doubted_branches, misfit.doubted_buses) = kept;
+    if (!is_contested) continue;
+    faults[at] = {WiringCause::undecided, found[at].channels};
+    for (const WiringFault& rival : rivals) faults[at].add_suspects_of(rival);
+  }
+}
+
 }  // namespace
 
 std::vector<WiringFault> inquire(Misfit& misfit) {
+  std::ranges::fill(misfit.doubted_branches, 0);
+  std::ranges::fill(misfit.doubted_buses, 0);
+  const std::vector<Complex> read_pu = misfit.values_pu;
   std::vector<WiringFault> faults = Inquiry(misfit).judge();
+  withhold_contested_remedies(misfit, read_pu, faults);
   // Power may really flow that way today, so there is no remedy.
   const std::vector<ChannelIndex> mirrored = misfit.find_mirrored();
   for (const ChannelIndex channel : mirrored) faults.push_back({WiringCause::undecided, {channel}, -1});

@@ -19,6 +19,12 @@ Misfit::Misfit(const Layout& layout, double model_error)
       problem_(*layout.rows),
       solver_(layout.rows, {}, team_) {}
 
+void Misfit::set_doubted(const WiringFault& suspects, bool doubted) {
+  for (const ChannelIndex channel : suspects.channels) in_use[channel] = doubted ? 0 : 1;
+  for (const BranchIndex branch : suspects.branches) doubted_branches[branch] = doubted ? 1 : 0;
+  for (const BusIndex bus : suspects.buses) doubted_buses[bus] = doubted ? 1 : 0;
+}
+
 void Misfit::solve() {
   Selection selection(layout_);
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "estimation/commissioning/wiring_faults.hpp"
 #include "estimation/full/weights.hpp"
 
 namespace meridian::estimation {
@@ -82,11 +83,14 @@ class Misfit {
   // mistakes.
   Flags find_checked();
 
+  void set_doubted(const WiringFault& suspects, bool doubted);
+
   // By channel.
   std::vector<Complex> values_pu;
   Flags in_use;
-  Flags doubted_branches;  // By branch: it may carry any current.
-  Flags doubted_buses;     // By bus: it is no zero injection.
+  Flags doubted_branches;                    // By branch: it may carry any current.
+  Flags doubted_buses;                       // By bus: it is no zero injection.
+  std::vector<ChannelIndex> presumed_sound;  // No explanation may blame these.
 
  private:
   const Layout& layout_;
