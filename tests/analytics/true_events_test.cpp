@@ -125,6 +125,7 @@ TEST(DrawnLookalikes, AreNotNamedForWhatTheyResemble) {
       {10889, lost_load, "the other loads among dark buses rise"},
       {10917, trip, "it brings another line's flow to nothing"},
       {10760, tripped_spur, "a swing then takes another line's flow through nothing"},
+      {12180, idle_spur, "machines among dark buses hide most of the load that was lost"},
       {10357, tripped_spur, "the dead bus is missing from a thin estimate"}};
   for (const auto& [seed, change, what] : scenes) {
     SCOPED_TRACE(what);

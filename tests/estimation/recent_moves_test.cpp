@@ -95,6 +95,15 @@ TEST_F(RecentMove, KeepsItsPeakWhileTheBusHasNoValue) {
   EXPECT_GT(6 * watch(estimator, 1, 0.05).sigma_pu, 0.05);
 }
 
+TEST_F(RecentMove, KeepsItsPeakThroughARealStepWhileManyStationsAreAccused) {
+  add_liars_far_away(10);
+  StateEstimator estimator(model_, testing::steady);
+  watch(estimator, 5, 0);
+  watch(estimator, 120, 0.1);
+  sketch_.voltages_pu[1] *= std::polar(1.0, -0.1);
+  EXPECT_GT(watch(estimator, 15, 0.1).sigma_pu, 0.025);
+}
+
 TEST_F(RecentMove, IsNoneIfTheValueOnlyDrifts) {
   constexpr double drift_rad_s = 0.009 / 60;
   for (const Duration gap : {0s, 59s}) {

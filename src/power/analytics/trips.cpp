@@ -61,8 +61,7 @@ bool has_ebbed(const Equipment& equipment, BranchIndex index, Ticks before, Tick
   return std::abs(drop_rad) > seen_rad && std::abs((apart_in(before) - apart_in(after)) / drop_rad - 1) < 0.5;
 }
 
-// Its meter may read no flow: the estimates would call it open or closed if they could see both its ends. But
-// the flow of a branch that is in no mesh also stops when the plant or load behind it is lost.
+// Its meter may read no flow: the estimates would call it open or closed if they could see both its ends.
 bool may_read_no_flow(const FlowChanges& changes, BranchIndex index) {
   const grid::Branch& branch = changes.equipment().network.branches[index];
   const auto is_dark = [&](BusIndex bus) {
@@ -71,7 +70,7 @@ bool may_read_no_flow(const FlowChanges& changes, BranchIndex index) {
     });
   };
   return !changes.window().before.back().has(index, branch_flag::unread) &&
-         is_dark(branch.from) != is_dark(branch.to) && changes.is_in_a_mesh(index);
+         is_dark(branch.from) != is_dark(branch.to);
 }
 
 // The time that this tick's frames of a doubted branch stand for. An estimator's doubt wears off only in the
@@ -307,12 +306,13 @@ void TripDetector::search_doubted(const FlowChanges& changes, const SwitchingWor
                         equipment.network.equipment ? "or a branch or bus coupler near it opened"
                                                     : "or a branch near it opened");
     // Any sudden change among buses that are thinly seen brings a passing doubt. Only one that lasts is a
-    // trip, unless the branch's ends were seen to part.
+    // trip, unless the branch's ends were seen to part. And the flow of a branch that is in no mesh also
+    // stops when the plant or load behind it is lost.
     const bool is_likely = witnesses.any && !is_near_a_loss;
     if (is_likely && has_parted(changes, index, onset)) {
       open_[name] = std::move(trip);
     } else if (!suspects_.contains(name) && !losses.has_found(onset.first, near) &&
-               (is_likely || may_read_no_flow(changes, index))) {
+               (is_likely || may_read_no_flow(changes, index)) && changes.is_in_a_mesh(index)) {
       suspects_[name] = {std::move(trip), near};
     }
   }

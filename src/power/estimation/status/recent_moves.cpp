@@ -16,6 +16,7 @@ constexpr float moves_in_a_loose_bound = 2;
 constexpr float anchored_move_min_pu = 0.005F;  // So that noise widens no anchored sigma.
 // At one phase, a real swing takes back what a lie has added. This outlasts the slowest swing's period.
 constexpr float peak_fading_s = 5;
+constexpr float peak_fading_in_attack_s = 60;  // A tap's step can take a lie back too, and for longer.
 constexpr float peak_share = 0.75;
 
 constexpr std::size_t large_island_buses = 30;
@@ -95,6 +96,10 @@ float RecentMoves::believed_share(float move_pu, float gap_s) const {
   const float drift_share = gap_s / following_drift_s;
   if (move_pu < drift_lag_pu * (1 + drift_share)) return std::min(drift_share, 1.0F);
   return accused_ < crowd_ ? std::min(gap_s / believing_move_s, 1.0F) : 0;
+}
+
+float RecentMoves::fading_in(float gap_s) const {
+  return std::exp(-gap_s / (accused_ < crowd_ ? peak_fading_s : peak_fading_in_attack_s));
 }
 
 RecentMoves::Phasor RecentMoves::turn_of(std::span<const BusIndex> some,
@@ -239,7 +244,7 @@ inline void RecentMoves::widen(BusIndex bus, float gap_s, float fading, BusState
 
 void RecentMoves::widen(Instant time, std::span<BusState> buses, Team& team) {
   const float gap_s = gap_s_before(time);
-  const float fading = std::exp(-gap_s / peak_fading_s);
+  const float fading = fading_in(gap_s);
   team.run_ranges(layout_.bus_count, 512, [&](BusIndex begin, BusIndex end) {
     for (BusIndex bus = begin; bus < end; ++bus) widen(bus, gap_s, fading, buses[bus]);
   });
@@ -251,7 +256,7 @@ void RecentMoves::remember(Instant time, std::span<const BusState> buses) {
   if (time <= last_) return;
   const float gap_s = gap_s_before(time);
   const std::uint8_t looks = std::exchange(last_, time) == Instant::min() ? first_looks : 1;
-  const float fading = std::exp(-gap_s / peak_fading_s);
+  const float fading = fading_in(gap_s);
   const Phasor turn = turn_of(std::span(reached_).first(reached_count_), buses);
   std::vector<Phasor> carried;
   carried.reserve(frames_.size());

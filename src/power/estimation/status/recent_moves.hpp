@@ -60,6 +60,7 @@ class RecentMoves {
   [[nodiscard]] float move_of(BusIndex bus, const BusState& state, Phasor factor) const;
   [[nodiscard]] float gap_s_before(Instant time) const;
   [[nodiscard]] float believed_share(float move_pu, float gap_s) const;
+  [[nodiscard]] float fading_in(float gap_s) const;  // Of a peak.
 
   const Layout& layout_;
   const ShownTies& ties_;
