@@ -11,6 +11,7 @@ namespace meridian::gateway {
 
 inline constexpr const char* unreadable = "this gateway can't read the estimate";
 inline constexpr const char* no_majority = "no majority of estimators reachable";
+using client::narrow_link;
 using client::overloaded;
 inline constexpr const char* too_slow = "the subscriber read too slowly";
 inline constexpr const char* too_old = "it is older than what this gateway holds";
@@ -59,7 +60,10 @@ class Sequencer {
   void add_loss(Slot slot, std::uint32_t version);
   // For a first version that has been proposed. Null unless it can be read, and is one of the next few.
   PublicationPtr preview(const agreement::Decision& proposal);
-  void set_given_up(const agreement::GivenUp& given_up) { given_up_ = given_up; }
+  void set_load(const agreement::GivenUp& given_up, bool most_are_strained) {
+    given_up_ = given_up;
+    most_are_strained_ = most_are_strained;
+  }
   // Releases and skips what is due, and says when to call again.
   Instant advance(Instant now, bool majority_reachable);
 
@@ -116,6 +120,7 @@ class Sequencer {
   FindCatalogue find_catalogue_;
   Slot next_slot_;
   agreement::GivenUp given_up_{site_->settings.rate};
+  bool most_are_strained_ = false;
   Slot skips_in_a_row_ = 0;
   std::uint64_t next_correction_ = 0;
   std::uint64_t corrections_released_ = 0;

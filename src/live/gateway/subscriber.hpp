@@ -34,6 +34,7 @@ class Subscriber final : private Cursor::Sink {
   [[nodiscard]] Outlet& outlet() { return outlet_; }
   [[nodiscard]] bool is_running() const { return running_; }
   [[nodiscard]] bool has_plan() const { return current_ != nullptr; }
+  [[nodiscard]] bool takes_corrections() const { return current_ && want_.filter.corrections; }
   // What it took to make and send its plan, for Admissions.
   [[nodiscard]] std::size_t plan_cost_bytes() const;
   // Whether news of this cell may concern it. Cell 0 stands for all.
@@ -71,6 +72,7 @@ class Subscriber final : private Cursor::Sink {
   };
 
   [[nodiscard]] bool has_room() const override;
+  bool admits(Slot slot, Slot newest) override;
   bool send(const Publication& estimate, wire::Mark mark) override;
   void send_skip(CellId cell, Slot slot, Slot until_slot, const char* reason) override;
   [[nodiscard]] bool is_idle() const override;
@@ -82,6 +84,9 @@ class Subscriber final : private Cursor::Sink {
   // Enters it among those cells' takers, or sends it elsewhere if this gateway lacks one.
   void need(std::span<const CellId> cells);
   void leave_takers();
+  [[nodiscard]] bool is_a_stripe() const { return terms_.stripe != wire::WantOnTerms::all_cells; }
+  [[nodiscard]] bool carries(CellId cell) const;  // False for the cells of other stripes.
+  void send_wanted_cells(const Known& known);
   // Then a write for each cell, and another for its preview, would be most of what it costs.
   [[nodiscard]] bool takes_many_cells() const { return current_->cells.size() > 4; }
   Known& introduce(const CataloguePtr& catalogue);

@@ -44,6 +44,7 @@ class Mesh {
   bool send_datagram(Peer to, ByteView message);
   [[nodiscard]] std::size_t queued_bytes(Peer to) const;
   [[nodiscard]] std::size_t unsent_bytes(Peer to) const;
+  [[nodiscard]] std::size_t undelivered_bytes(Peer to) const;
   void note_stations_time(StationsTime time) { clock_.note(time); }
   [[nodiscard]] bool time_has_witness() const { return clock_.has_witness(); }
   [[nodiscard]] bool time_is_proven() const { return clock_.is_proven(); }
@@ -69,8 +70,9 @@ class Mesh {
     bool told_time = false;
     Link* partner = nullptr;  // A link's control connection, and the other way round.
     Duration last_heard{};
-    std::uint32_t life = 0;                 // See Relink. A control connection goes by its link's.
-    std::uint32_t life_heard = 0;           // Of what arrives on this connection now.
+    std::optional<Instant> expiry;  // Of its certificate. To read that at every tick takes microseconds.
+    std::uint32_t life = 0;         // See Relink. A control connection goes by its link's.
+    std::uint32_t life_heard = 0;   // Of what arrives on this connection now.
     std::optional<Duration> suspect_since;  // The Node takes it to be down.
     std::optional<net::SharingSocket::Remote> datagram_source;
     std::optional<net::DatagramSeal> seal;

@@ -82,6 +82,8 @@ class Host {
   [[nodiscard]] virtual std::size_t queued_bytes(Peer to) const = 0;
   // The same, with what this machine's kernel holds and has yet to send. It costs a system call.
   [[nodiscard]] virtual std::size_t unsent_bytes(Peer to) const { return queued_bytes(to); }
+  // And with what the network holds.
+  [[nodiscard]] virtual std::size_t undelivered_bytes(Peer to) const { return queued_bytes(to); }
   virtual void disconnect(Peer peer) = 0;
   // To a station: as a sealed datagram if it has sent one, so it may be lost or overtaken. A station's own
   // datagrams come to on_message like any other message.
@@ -97,6 +99,10 @@ class Host {
   // Asks for on_wake no later than `time`. It may come sooner. Only the earliest request is kept, and
   // a wake uses it up.
   virtual void wake_by(Instant time) = 0;
+
+  // How long a message that hasn't been handed over yet may have been waiting. Whoever gives up on one at
+  // some time must have read all that had come by then.
+  [[nodiscard]] virtual Duration unread_for() const { return {}; }
 
   // Time since some moment of this machine's past. It never steps, and runs on while the process is stopped
   // or the machine sleeps. Any thread may ask.

@@ -85,6 +85,7 @@ class ProcessHost final : public Host {
   bool send_datagram(Peer to, ByteView message) override { return mesh_.send_datagram(to, message); }
   [[nodiscard]] std::size_t queued_bytes(Peer to) const override { return mesh_.queued_bytes(to); }
   [[nodiscard]] std::size_t unsent_bytes(Peer to) const override { return mesh_.unsent_bytes(to); }
+  [[nodiscard]] std::size_t undelivered_bytes(Peer to) const override { return mesh_.undelivered_bytes(to); }
   void note_stations_time(StationsTime time) override { mesh_.note_stations_time(time); }
   [[nodiscard]] bool time_has_witness() const override { return mesh_.time_has_witness(); }
   [[nodiscard]] bool time_is_proven() const override { return mesh_.time_is_proven(); }
@@ -94,6 +95,7 @@ class ProcessHost final : public Host {
   void disconnect(Peer peer) override { mesh_.disconnect(peer); }
   net::Loop* loop() override { return &loop_; }
   [[nodiscard]] Instant loop_time() const override { return mesh_.now(); }
+  [[nodiscard]] Duration unread_for() const override { return net::steady_clock() - loop_.read_through(); }
   Disk& disk() override { return *disk_; }
 
   // Unlike std::chrono::steady_clock, this counts the time that a machine spends suspended.

@@ -9,6 +9,7 @@
 #include "client/json.hpp"
 #include "client/subscription.hpp"
 #include "output/site_follower.hpp"
+#include "site/without_model.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::cli::watch_command {
@@ -71,9 +72,16 @@ std::jthread follow_site(const site::SitePtr& site, std::function<void(const sit
 }
 
 int watch(WatchArguments& arguments) {
-  site::SitePtr site = changes::open_current_site(arguments.site);
   wire::Filter& filter = arguments.options.filter;
-  choose_buses(site::named_now(*site), arguments.buses, filter);
+  const bool shows_buses =
+      !filter.areas.empty() ||
+      (arguments.buses.empty() ? arguments.json : arguments.buses != std::vector<std::string>{"none"});
+  // Only names need the model, which takes seconds to read on a large grid.
+  site::SitePtr site = arguments.events || shows_buses
+                           ? changes::open_current_site(arguments.site)
+                           : changes::brought_up_to_date(site::open_site_without_model(arguments.site));
+  filter.all_buses = false;
+  if (shows_buses) choose_buses(site::named_now(*site), arguments.buses, filter);
   filter.all_buses |= arguments.json && arguments.buses.empty() && filter.areas.empty();
   net::Loop loop;
   loop.stop_on_signals();

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "agreement/timing.hpp"
-#include "node/unread.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -100,16 +99,17 @@ bool Feeds::is_wanted(Slot slot) const {
   return wanted_.wants(slot) || watch_.since(last_wanted_at_[slot % wire::feed_turns]) < round_trip_max;
 }
 
-void Feeds::set_wanted(std::uint8_t turns, wire::Shed shed, wire::Pressure pressure) {
+void Feeds::set_wanted(std::uint8_t turns, std::uint8_t unhurried, wire::Shed shed, wire::Pressure pressure) {
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
     if (wanted_.has_turn(turn)) last_wanted_at_[turn] = watch_.steady();
   }
   const wire::FeedWanted wanted{
       .turns = static_cast<std::uint8_t>(turns | shed.eighths << wire::feed_turns),
       .pressure = pressure,
-      .batch_gap = std::chrono::floor<std::chrono::milliseconds>(batch_cost * std::ssize(feeds_))};
+      .batch_gap = std::chrono::floor<std::chrono::milliseconds>(batch_cost * std::ssize(feeds_)),
+      .unhurried = unhurried};
   // Wanting less can wait for the next repeat.
-  const int new_turns = turns & ~wanted_.turns;
+  const int new_turns = turns & (~wanted_.turns | (wanted_.unhurried & ~unhurried));
   const bool is_urgent = new_turns != 0 || shed < wanted_.shed() || wanted.batch_gap != wanted_.batch_gap;
   wanted_ = wanted;
   if (!is_urgent) return;
@@ -223,17 +223,17 @@ bool Feeds::have_finished(Slot slot) const {
       feeds_, [&](const auto& entry) { return entry.second.is_complete(slot) || is_silent(entry.second); });
 }
 
-int Feeds::count_unfinished(Slot slot) const {
-  return static_cast<int>(std::ranges::count_if(
-      feeds_, [&](const auto& entry) { return !entry.second.is_complete(slot) && is_live(entry.second); }));
+int Feeds::count_unfinished(Slot slot, NodeId except) const {
+  return static_cast<int>(std::ranges::count_if(feeds_, [&](const auto& entry) {
+    return entry.first != except && !entry.second.is_complete(slot) && is_live(entry.second);
+  }));
 }
 
-Duration Feeds::unread_for() const { return node::unread_for(host_); }
-
-bool Feeds::grant_grace(Slot slot) {
+bool Feeds::grant_grace(Slot slot, NodeId except) {
   bool granted = false;
   for (auto& [id, feed] : feeds_) {
-    if (feed.is_complete(slot) || !is_live(feed) || !feed.graces.has_some(watch_.steady(), graces_per_second))
+    if (id == except || feed.is_complete(slot) || !is_live(feed) ||
+        !feed.graces.has_some(watch_.steady(), graces_per_second))
       continue;
     feed.graces.spend(1);
     granted = true;

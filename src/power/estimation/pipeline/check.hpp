@@ -57,6 +57,8 @@ class Check {
 
   // Remember: the only stage that changes what later timestamps go by. False for a correction, which doesn't.
   bool remember(const State& concluded);
+  [[nodiscard]] Lesson lesson() const { return full_solve_.lesson(time_, tested_); }
+  bool hear(const Lesson& lesson) { return history_.hear(lesson); }
   // In place of all that it has remembered. The other has the same model.
   void take_over_from(const Check& other);
   // The part of that which is worth keeping for any solver. True if it has taken any.
@@ -132,6 +134,8 @@ class Check {
   Remembered remembered_;
   std::vector<grid::BreakerIndex> silent_breakers_;
   std::vector<FrozenChannel> frozen_;
+  std::vector<std::int32_t> leaking_lines_;
+  Culprits quarantined_;
   PositionsPtr positions_;
   Selection untouched_;
   Selection delivered_;  // After `read_channels`.

@@ -83,8 +83,9 @@ void deal_stores(site::Site& site) {
 
 std::map<NodeId, site::GroupId> deal_gateways(const site::Site& site, std::size_t groups) {
   const Row row = row_of(site, Role::gateway);
-  const auto each = static_cast<int>(row.size() / (groups + 1));
-  if (groups < 2 || each < 2) return {};
+  if (groups < 2 || row.size() / (groups + 1) < 2) return {};
+  const auto each =
+      static_cast<int>(std::max(row.size() / (groups + 1), (row.size() - gateways_for_whole_grid) / groups));
   std::map<site::GroupId, int> shares{{0, static_cast<int>(row.size() - groups * each)}};
   for (std::size_t group = 1; group <= groups; ++group) shares[group] = each;
   std::map<NodeId, site::GroupId> dealt;
