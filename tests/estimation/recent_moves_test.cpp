@@ -99,7 +99,7 @@ TEST_F(RecentMove, KeepsItsPeakThroughARealStepWhileManyStationsAreAccused) {
   add_liars_far_away(10);
   StateEstimator estimator(model_, testing::steady);
   watch(estimator, 5, 0);
-  watch(estimator, 120, 0.1);
+  watch(estimator, 3600, 0.1);
   sketch_.voltages_pu[1] *= std::polar(1.0, -0.1);
   EXPECT_GT(watch(estimator, 15, 0.1).sigma_pu, 0.025);
 }
