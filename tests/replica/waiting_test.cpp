@@ -133,8 +133,8 @@ TEST_F(Waiting, ForBatchesThatCameInTimeLosesNoFrameToABusyThread) {
     Bytes records;
     for (Reader reader(batch.records); !reader.done();) {
       const wire::FrameRecord record = wire::read_frame_record(reader);
-      if (model.stations[model.find_station(record.station)].concentrators.front() != name)
-        wire::append(records, record);
+      const auto& paths = model.stations[model.find_station(record.station)].concentrators;
+      if (paths[0] != name && paths[1] != name) wire::append(records, record);
     }
     batch.records = records;
     message = encode(batch);
