@@ -67,6 +67,32 @@ TEST(Precedence, OnASharedMachineNoRoleStarvesThoseThatFeedIt) {
   }
 }
 
+TEST(Precedence, RealTimeSolvesRankWithDeliveryUnlessTheyYieldToTheirSources) {
+  share_machine_with_site();
+  std::jthread([] {
+    // All are 0 without real-time threads. A machine that fills up changes that, at most once a second.
+    const auto priority = [] {
+      sched_param parameters{};
+      sched_getparam(0, &parameters);
+      return parameters.sched_priority;
+    };
+    const auto priority_of = [&](Precedence precedence) { return set_precedence(precedence), priority(); };
+    int delivering = 0, forwarding = 0, solving = 0, yielding = 0, again = 0;
+    do {
+      delivering = priority_of(Precedence::delivering);
+      forwarding = priority_of(Precedence::forwarding);
+      solving = priority_of(Precedence::solving);
+      let_solving_yield(true);
+      yielding = priority();
+      let_solving_yield(false);
+      again = priority();
+    } while (delivering != priority_of(Precedence::delivering));
+    EXPECT_EQ(solving, delivering);
+    EXPECT_EQ(again, delivering);
+    EXPECT_EQ(yielding < forwarding, delivering > 0);
+  }).join();
+}
+
 TEST(Precedence, BackgroundWorkIsIdleButForItsFloor) {
   bool may_raise = false;
   std::jthread([&] { may_raise = setpriority(PRIO_PROCESS, gettid(), -20) == 0; }).join();

@@ -59,11 +59,11 @@ constexpr std::array<Level, 9> levels{{{0, 10, 0, 10},
                                        {0, 5, 0, 5},
                                        {0, 0, 0, 0},
                                        {0, 0, 0, -15},
-                                       {3, -18, 400, -13},
-                                       {1, -18, 1000, -13},
-                                       {2, -18, 0, -13},
-                                       {3, -18, 400, -13},
-                                       {3, -5, 400, -15}}};
+                                       {4, -18, 400, -13},
+                                       {2, -18, 1000, -13},
+                                       {3, -18, 0, -13},
+                                       {4, -18, 400, -13},
+                                       {4, -5, 400, -15}}};
 
 // How the program began.
 const int starting_niceness = getpriority(PRIO_PROCESS, 0);
@@ -116,12 +116,19 @@ struct Threads {
   bool machine_is_shared = false;
   bool real_time = false;
   bool has_background = false;
+  bool solving_yields = false;
+
+  [[nodiscard]] bool raise(pid_t thread, Precedence precedence) const {
+    const std::uint32_t priority = precedence == Precedence::solving && solving_yields
+                                       ? 1
+                                       : levels.at(static_cast<std::size_t>(precedence)).real_time_priority;
+    return priority > 0 && real_time && Scheduling{.policy = SCHED_RR, .priority = priority}.apply(thread);
+  }
 
   void apply(pid_t thread, Precedence precedence) {
     rationed.erase(thread);
     const Level& level = levels.at(static_cast<std::size_t>(precedence));
-    const bool raised = level.real_time_priority > 0 && real_time &&
-                        Scheduling{.policy = SCHED_RR, .priority = level.real_time_priority}.apply(thread);
+    const bool raised = raise(thread, precedence);
     const cpu_set_t cores = raised ? real_time_cores() : starting_cores;
     sched_setaffinity(thread, sizeof cores, &cores);
     if (raised) return;
@@ -206,6 +213,14 @@ void share_machine_with_site() {
   if (operator_chose_policy || std::exchange(threads.machine_is_shared, true)) return;
   threads.real_time = usable_cores() >= real_time_cores_min;
   if (threads.real_time) std::thread(watch_saturation).detach();
+}
+
+void let_solving_yield(bool yields) {
+  const std::scoped_lock lock(threads.mutex);
+  threads.solving_yields = yields;
+  for (const auto& [thread, precedence] : threads.precedences) {
+    if (precedence == Precedence::solving) std::ignore = threads.raise(thread, precedence);
+  }
 }
 
 int usable_cores() { return CPU_COUNT(&starting_cores); }

@@ -30,6 +30,10 @@ enum class Precedence {
 // starves those that feed it. See journal/overload.md.
 void share_machine_with_site();
 
+// Real-time `solving` threads rank with `delivering` ones, as a preempted one holds up its whole team. Where
+// cores are short they would then starve their sources, so while this is set they are in their place above.
+void let_solving_yield(bool yields);
+
 // Those that the program was started on, which under `taskset` or in a container are not all the machine's.
 int usable_cores();
 

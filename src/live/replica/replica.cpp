@@ -41,6 +41,10 @@ constexpr Duration reports_wait_max = 5s;
 // until the slots that it opened before that are over. If the stores are silent, the others know no more.
 constexpr Duration confirmation_wait_max = 5s;
 constexpr Duration catching_up_margin = 200ms;
+// Once most concentrators are this late, our solves may be taking their cores. To give way ends that, so it
+// goes on for a while.
+constexpr Duration sources_lag_max = 10ms;
+constexpr Duration sources_memory = 2s;
 
 int solver_threads(const site::Site& site) {
   if (site.settings.solver_threads > 0) return site.settings.solver_threads;
@@ -185,6 +189,7 @@ class Estimator final : public node::Node {
           std::min(host_.steady_time() + catching_up_margin, stood_until_ + confirmation_wait_max);
     report_fitness();
     report_pressure();
+    report_sources();
     saver_.on_tick();
     inquiry_.on_tick(member_);
     corrections_.advance_late();
@@ -211,6 +216,14 @@ class Estimator final : public node::Node {
   }
 
   void report_sureness() { member_.set_may_lack_reports(may_lack_reports()); }
+
+  void report_sources() {
+    const Duration steady = member_.watch().steady();
+    if (feeds_.lag() > sources_lag_max || member_.pressure() != wire::Pressure::calm)
+      sources_behind_until_ = steady + sources_memory;
+    const bool are_behind = steady < sources_behind_until_;
+    if (std::exchange(sources_are_behind_, are_behind) != are_behind) host_.note_sources_behind(are_behind);
+  }
 
   void report_pressure() {
     const wire::Pressure pressure = member_.pressure();
@@ -401,6 +414,8 @@ class Estimator final : public node::Node {
       catching_up_until_{};                         // By Host::steady_time, which counts standstills.
   wire::Pressure reported_ = wire::Pressure::calm;  // To the stores.
   Duration reported_at_{};
+  Duration sources_behind_until_{};
+  bool sources_are_behind_ = false;
   std::vector<Slot> finished_;  // To be dropped at the next tick, away from any loop over the slots.
   Slot latest_decided_ = 0;
   Slot last_confirmed_ = 0;

@@ -94,6 +94,9 @@ class Host {
   // A node that is cut off can't know who has been removed, so its HTTP port then tells users little.
   virtual void note_cut_off(bool /*is_cut_off*/) {}
 
+  // While this holds, its live workers give way to the nodes that feed it, if those share its machine.
+  virtual void note_sources_behind(bool /*are_behind*/) {}
+
   // Asks for on_wake no later than `time`. It may come sooner. Only the earliest request is kept, and
   // a wake uses it up.
   virtual void wake_by(Instant time) = 0;

@@ -111,6 +111,8 @@ class ProcessHost final : public Host {
 
   void note_cut_off(bool is_cut_off) override { http_.note_cut_off(is_cut_off); }
 
+  void note_sources_behind(bool are_behind) override { let_solving_yield(are_behind); }
+
   void wake_by(Instant time) override {
     if (wake_time_ && *wake_time_ <= time) return;
     wake_time_ = time;
