@@ -131,7 +131,10 @@ class Estimator final : public node::Node {
   void on_message(Instant now, node::Peer from, ByteView message) override {
     member_.advance(now);
     if (from.role == Role::concentrator) {
-      if (intake_.on_message(from.id, message)) first_versions_.advance();
+      if (!intake_.on_message(from.id, message)) return;
+      // A batch that is a slot late is one of many that have piled up, and many slots are open. To go through
+      // those after each would keep us behind.
+      feeds_.find(from.id)->lag > 0us ? host_.wake_by(now) : first_versions_.advance();
     } else if (kind_of(message) == agreement::Basis::kind) {
       bases_.on_basis(member_.seats().require(from), decode<agreement::Basis>(message));
     } else if (kind_of(message) == PeerSolvers::Built::kind) {
