@@ -68,6 +68,8 @@ void Member::on_message(node::Peer from, ByteView message) {
     for (const Fetch& fetch : decode<FetchSeveral>(message).fetches) voter_.on_fetch(from, fetch);
     return;
   }
+  if (kind == WantCorrections::kind && from.role == Role::gateway)
+    return voter_.pass_on_corrections(from, decode<WantCorrections>(message).wanted);
   if (kind == DeclareDead::kind) return on_declaration(from, decode<DeclareDead>(message));
   if (kind == StoreWitnessed::kind && from.role == Role::store)
     return fence_.on_store_witnessed(from, decode<StoreWitnessed>(message));
@@ -138,7 +140,7 @@ void Member::update_health() {
   health_.horizon = fence_.horizon();
   const bool voting = !is_suspended_ && peers_.hears_majority() && fence_.covers(slot_at(0s));
   if (std::exchange(health_.voting, voting) && !voting && !is_suspended_) {
-    log::warn("stopped voting: {}", peers_.hears_majority() ? "three disks have not synced its horizon"
+    log::warn("stopped voting: {}", peers_.hears_majority() ? "too few disks have synced its horizon"
                                                             : "it hears no majority of replicas");
   }
   peers_.set_own_health(health_);
