@@ -71,7 +71,7 @@ They had the lowest real-time priority, so that they could never starve their so
 
 With all alike, the simulated stations queued behind 40 concentrators, which makes the job easier. In a later run, solves that only rank with the stations and the estimators' own threads were as quick as solves above them: 8.3 ms against 8.4. We chose that.
 
-**That first broke overload.** With half the cores, 4% of the timestamps were usable where 38% had been, as the solves starved the concentrators. So an estimator's solves now go back to last place while it is strained or most concentrators are 10 ms late, and for 2 s more. HALFCORES
+**That first broke overload.** With half the cores, 4% of the timestamps were usable where 38% had been, as the solves starved the concentrators. So an estimator's solves now go back to last place while it is strained or most concentrators are 10 ms late, and for 2 s more.
 
 This concerns only sites on one machine. Elsewhere no thread is a real-time one.
 
@@ -102,7 +102,6 @@ A whole head start that proved wrong ran to its end, if what had changed was a r
 
 ### Being behind made each batch dearer
 
-BEHIND
 
 ## Wrong guesses
 
@@ -111,4 +110,3 @@ BEHIND
 - Turns that queue behind each other, takeovers and waits for last words were in none of the slowest timestamps on a quiet host.
 - Eight solver threads took 6.8 ms against 8.4, but in a run where everything was a sixth quicker. They took more processor time even so, and we kept six.
 
-LAST
