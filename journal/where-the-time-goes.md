@@ -102,6 +102,9 @@ A whole head start that proved wrong ran to its end, if what had changed was a r
 
 ### Being behind made each batch dearer
 
+In one run of 60 s the host took eight of the 32 cores. It skipped 240 timestamps, in spells of some seconds with ages over 200 ms. The concentrators were then mostly done by 30 ms, but the estimators' own threads computed without a break, and took up to 200 ms to get round all 40. After each batch they went through every open timestamp, and the further behind they were, the more were open. Batches that are a timestamp late now share one such pass.
+
+**That is unproven.** We found the loop by reading, have no profile of that state, and didn't meet such a host again.
 
 ## Wrong guesses
 
