@@ -255,9 +255,10 @@ void NeighbourTest::name_accusers(std::span<const Stations> opponents, Selection
     return false;
   };
   verdicts_.for_each_conflict([&](ChannelIndex own, ChannelIndex other) {
+    if (!selection.in_use(own)) return;
     const Meter& meter = layout_.meters[own];
     const Side& rival = verdicts_.of(other);
-    if (layout_.meters[other].is_signed || rival.only_taps || !selection.in_use(own)) return;
+    if (rival.only_taps || layout_.meters[other].is_signed) return;
     if (rival.lost && (rival.accusers.several || opponents[station_of(other)].several)) return;
     if (meter.is_signed && !rival.lost && is_near_plot(meter.seen_bus))
       selection.demote_station(station_of(other), Standing::excluded, Reason::contradicts_signed);
@@ -342,6 +343,7 @@ void NeighbourTest::among_signed(const solver::Problem& problem, Selection& sele
   sort_conflicts(conflicts, problem, selection);
   if (conflicts.empty()) return;
   sides_.divide_by_agreement();
+  verdicts_.examine_conflicts();
   verdicts_.vote();
   take_out_lone_stations(problem, Reason::outvoted_by_signed, false, selection);
   blame_taps(selection);
@@ -366,15 +368,15 @@ void NeighbourTest::among_all(const solver::Problem& problem, const UsualSteps& 
   held_bends_ = HeldBends::unseen;
   if (!divided_) return;
 
-  sides_.divide_by_fit(conflicts_, selection);
+  std::vector<Stations> opponents;
+  side_by_side(
+      team_, [&] { sides_.divide_by_fit(conflicts_, selection); }, [&] { verdicts_.examine_conflicts(); },
+      [&] { opponents = list_opponents(); });
   verdicts_.judge(jumps, suspected_, disturbed_);
   Flags plotters;
-  std::vector<Stations> opponents;
-  team_.run(3, [&](int task) {
-    if (task == 0) take_out_lone_stations(problem, Reason::contradicts_neighbours, true, selection);
-    if (task == 1) plotters = find_plotters();
-    if (task == 2) opponents = list_opponents();
-  });
+  side_by_side(
+      team_, [&] { take_out_lone_stations(problem, Reason::contradicts_neighbours, true, selection); },
+      [&] { plotters = find_plotters(); });
   take_out_plotters(plotters, selection);
   flag_sides(selection);
   take_out_quarantined(quarantined, selection);

@@ -23,33 +23,18 @@ float cosine_between(std::complex<float> a, std::complex<float> b) {
 SideVerdicts::SideVerdicts(const Layout& layout, const Sides& sides, const std::vector<ViewPair>& conflicts)
     : layout_(layout), sides_(sides), conflicts_(conflicts) {}
 
-void SideVerdicts::describe() {
-  verdicts_.assign(sides_.count(), {});
-  sides_.list_outsiders(outsiders_);
-  between_sides_ = conflicts_;
-  std::erase_if(between_sides_, [&](const ViewPair& pair) {
-    return sides_.side_of(pair.first) == sides_.side_of(pair.second);
-  });
-  for (const ChannelIndex view : outsiders_) {
-    Side& side = side_of(view);
-    const StationIndex station = station_of(view);
-    side.tellers += std::exchange(side.last_teller, station) != station ? 1 : 0;
-    if (layout_.meters[view].is_current()) continue;
-    ++side.voltages;
-    side.stations += std::exchange(side.last_station, station) != station ? 1 : 0;
-  }
-
-  for_each_conflict([&](ChannelIndex own, ChannelIndex other) {
-    Side& side = side_of(own);
-    side.contradicted = true;
-    if (!side.only_rotated && !side.only_taps) return;
+void SideVerdicts::examine_conflicts() {
+  likenesses_.clear();
+  for (const ViewPair& pair : conflicts_) {
+    const ChannelIndex own = pair.first;
+    const ChannelIndex other = pair.second;
     const View& view = sides_.view(own);
     const View& rival = sides_.view(other);
     const double variance = view.variance + rival.variance;
     const double gap = std::norm(view.voltage_pu - rival.voltage_pu);
     const double radial =
         square(std::sqrt(std::norm(view.voltage_pu)) - std::sqrt(std::norm(rival.voltage_pu)));
-    side.only_rotated &= radial < alarm_score / 2 * variance;
+    const bool is_rotation = radial < alarm_score / 2 * variance;
     const double turn_variance =
         variance - layout_.sights[own].tap_variance - layout_.sights[other].tap_variance;
     const bool is_radial = gap - radial < alarm_score / 2 * turn_variance + square(tap_turn_share) * radial;
@@ -59,8 +44,33 @@ void SideVerdicts::describe() {
       return branch.transformer && (is_radial || branch.shifts_phase) &&
              radial < square(branch.tap_reach + tap_move_max);
     };
-    side.only_taps &= tap_explains(own) || tap_explains(other);
-  });
+    likenesses_.push_back({is_rotation, tap_explains(own) || tap_explains(other)});
+  }
+}
+
+void SideVerdicts::describe() {
+  verdicts_.assign(sides_.count(), {});
+  sides_.list_outsiders(outsiders_);
+  for (const ChannelIndex view : outsiders_) {
+    Side& side = side_of(view);
+    const StationIndex station = station_of(view);
+    side.tellers += std::exchange(side.last_teller, station) != station ? 1 : 0;
+    if (layout_.meters[view].is_current()) continue;
+    ++side.voltages;
+    side.stations += std::exchange(side.last_station, station) != station ? 1 : 0;
+  }
+
+  between_sides_.clear();
+  for (std::size_t at = 0; at < conflicts_.size(); ++at) {
+    const auto [first, second] = conflicts_[at];
+    if (sides_.side_of(first) == sides_.side_of(second)) continue;
+    between_sides_.push_back(conflicts_[at]);
+    for (Side* side : {&side_of(first), &side_of(second)}) {
+      side->contradicted = true;
+      side->only_rotated &= likenesses_[at].is_rotation;
+      side->only_taps &= likenesses_[at].is_tap_move;
+    }
+  }
 }
 
 void SideVerdicts::vote() {

@@ -47,6 +47,8 @@ class SideVerdicts {
   // It goes by what these two hold at each call.
   SideVerdicts(const Layout& layout, const Sides& sides, const std::vector<ViewPair>& conflicts);
 
+  // This comes first. It needs no sides, so it may run beside their division.
+  void examine_conflicts();
   // After Sides::divide_by_agreement: the side with more stations outvotes the other.
   void vote();
   // After Sides::divide_by_fit. `suspected` goes by channel. `disturbed` goes by bus, and is widened to the
@@ -99,6 +101,10 @@ class SideVerdicts {
   const Layout& layout_;
   const Sides& sides_;
   const std::vector<ViewPair>& conflicts_;
+  struct Likeness {
+    bool is_rotation, is_tap_move;
+  };
+  std::vector<Likeness> likenesses_;  // As the conflicts.
   std::vector<ViewPair> between_sides_;
   std::vector<Side> verdicts_;  // By side.
   std::vector<ChannelIndex> outsiders_;

@@ -31,19 +31,17 @@ constexpr int buses_per_batch = 512;
 constexpr int branches_per_batch = 512;
 constexpr int split_buses_per_batch = 32;
 
-constexpr int ranks = 96;  // One more is for the links that join nothing.
-
-int rank_of(float fit) {
-  return std::max(ranks * static_cast<int>(!(fit > join_min)),
-                  std::min(std::max(ranks - 1 - static_cast<int>(8 * fit), 0), ranks));
-}
-
 bool is_across_a_ratio(const Layout& layout, ChannelIndex channel) {
   return layout.sights[channel].tap_variance > 0 &&
          !layout.branches[layout.meters[channel].branch].shifts_phase;
 }
 
 }  // namespace
+
+int Sides::rank_of(float fit) {
+  return std::max(ranks * static_cast<int>(!(fit > join_min)),
+                  std::min(std::max(ranks - 1 - static_cast<int>(8 * fit), 0), ranks));
+}
 
 Sides::Sides(const Layout& layout, Team& team)
     : layout_(layout),
@@ -422,7 +420,7 @@ void Sides::weigh_links(Batch& batch) const {
           static_cast<int>(fit >= sure_fit) & static_cast<int>(std::max(first, second) < bus_count);
       *sure = {first, second};
       sure += exists & is_sure;
-      *weak = {first, second, fit, 0};
+      *weak = {first, second, fit};
       weak += exists & (1 - is_sure);
       *jump = {branch, first, second, false};
       jump += exists & static_cast<int>(fits.fit(at) < jump_fit) & static_cast<int>(branch >= 0);
@@ -431,7 +429,15 @@ void Sides::weigh_links(Batch& batch) const {
   batch.sure.keep_up_to(sure);
   batch.weak.keep_up_to(weak);
   batch.jumps.keep_up_to(jump);
-  for (Link& link : batch.weak.kept()) link.rank = rank_of(link.fit);
+  batch.counts = {};
+  Ranked* joining = batch.joining.room_for(batch.weak.kept().size() + 1);
+  for (const auto& [first, second, fit] : batch.weak.kept()) {
+    const int rank = rank_of(fit);
+    *joining = {{first, second}, rank};
+    joining += rank < ranks ? 1 : 0;
+  }
+  batch.joining.keep_up_to(joining);
+  for (const Ranked& link : batch.joining.kept()) ++batch.counts[link.rank];
   jump = batch.jumps.kept().data();
   for (const auto [branch, from, to, is_signed] : batch.jumps.kept()) {
     *jump = {branch, from, to, (signed_claims_[from] & signed_claims_[to]) != 0};
@@ -480,6 +486,7 @@ const std::vector<Sides::Jump>& Sides::link(const UsualSteps& usual, const Selec
       batch->candidates.clear();
       batch->sure.clear();
       batch->weak.clear();
+      batch->joining.clear();
       batch->jumps.clear();
     }
     const BranchIndex begin = number * branches_per_batch;
@@ -498,6 +505,7 @@ const std::vector<Sides::Jump>& Sides::link(const UsualSteps& usual, const Selec
 // Only the claims at split buses have feuds, so these joins need no care.
 void Sides::join_sure_links() {
   sure_links_.clear();
+  for (const Batch& batch : batches_) solver::fetch_whole(batch.sure.kept());
   for (const Batch& batch : batches_)
     sure_links_.insert(sure_links_.end(), batch.sure.kept().begin(), batch.sure.kept().end());
   sets_ = grid::DisjointSets(claims_.size() + 1, sure_links_);
@@ -505,17 +513,16 @@ void Sides::join_sure_links() {
 
 // A counting sort: the order within a step of an eighth doesn't matter, as long as it is always the same.
 void Sides::sort_weak_links() {
-  std::array<std::int32_t, ranks + 2> starts{};
+  std::array<std::int32_t, ranks + 1> starts{};
   for (const Batch& batch : batches_) {
-    for (const Link& link : batch.weak.kept()) ++starts[link.rank + 1];
+    for (int rank = 0; rank < ranks; ++rank) starts[rank + 1] += batch.counts[rank];
+    solver::fetch_whole(batch.joining.kept());
   }
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
   sorted_links_.resize(starts.back());
-  const std::int32_t joining = starts[ranks];
   for (const Batch& batch : batches_) {
-    for (const Link& link : batch.weak.kept()) sorted_links_[starts[link.rank]++] = {link.first, link.second};
+    for (const auto& [pair, rank] : batch.joining.kept()) sorted_links_[starts[rank]++] = pair;
   }
-  sorted_links_.resize(joining);
 }
 
 // Most links are within one set by the time of their turn. They are sifted out some at a time, as asking

@@ -78,12 +78,18 @@ class Sides {
   [[nodiscard]] std::vector<float> border_fits(std::span<const StationIndex> without) const;
 
  private:
+  static constexpr int ranks = 96;  // One more is for the links that join nothing.
+
+  [[nodiscard]] static int rank_of(float fit);
   struct Link {
     Claim first, second;
     float fit;
-    std::int32_t rank;  // Its turn to be joined.
   };
   using Pair = grid::DisjointSets::Pair;
+  struct Ranked {
+    Pair pair;
+    std::int32_t rank;  // Its turn to be joined.
+  };
   // Two claims that may be linked.
   struct Candidate {
     Claim first, second;
@@ -95,7 +101,9 @@ class Sides {
     Sieve<Candidate> candidates;
     Sieve<Pair> sure;
     Sieve<Link> weak;
+    Sieve<Ranked> joining;  // Those of the weak ones that may join their claims.
     Sieve<Jump> jumps;
+    std::array<std::int32_t, ranks> counts;  // Of those that join, by rank.
   };
   struct Current {
     ChannelIndex channel, voltage;
