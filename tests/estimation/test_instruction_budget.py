@@ -15,8 +15,8 @@ COUNTED = ["estimation::StateEstimator::conclude(*)", "estimation::StateEstimato
 
 
 @pytest.mark.skipif(" avx2 " not in Path("/proc/cpuinfo").read_text(), reason="the budgets are for AVX2")
-@pytest.mark.parametrize("case, budget_per_bus", [("quiet", 10_600), ("--weather", 11_050), ("storm", 15_450),
-                                                  ("storm --live", 16_100)])
+@pytest.mark.parametrize("case, budget_per_bus", [("quiet", 10_550), ("--weather", 11_000), ("storm", 15_150),
+                                                  ("storm --live", 15_300)])
 def test_a_check_stays_within_its_budget(tmp_path, case, budget_per_bus):
     counts = tmp_path / "counts"
     table = subprocess.run(

@@ -206,8 +206,9 @@ void Crowds::find(const Evidence& evidence, const std::function<const SignedStat
 // A pocket is joined by closed branches that are in rows which have passed a test, away from the liars.
 void Crowds::find_pockets(const solver::Solution& full, const Selection& selection) {
   if (!has_pockets_) return;
-  Flags passed(layout_.rows->size());
-  std::ranges::transform(std::span(full.redundancies).first(passed.size()), passed.begin(),
+  const RowIndex no_row = layout_.rows->size();
+  Flags passed(no_row + 1);
+  std::ranges::transform(std::span(full.redundancies).first(no_row), passed.begin(),
                          [](double redundancy) { return redundancy >= tying_redundancy_min; });
   selection.for_each_demoted([&](RowIndex row) { passed[row] = 0; });
   Flags metered;
@@ -217,7 +218,7 @@ void Crowds::find_pockets(const solver::Solution& full, const Selection& selecti
   Flags marks(layout_.bus_count);
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     const RowIndex row = layout_.rows->zero_injection_row(bus);
-    marks[bus] = beside_liars * beside_liars_[bus] | (static_cast<int>(row >= 0) & passed[std::max(row, 0)]);
+    marks[bus] = beside_liars * beside_liars_[bus] | passed[row < 0 ? no_row : row];
   }
   const BranchIndex branches = layout_.rows->branch_count();
   links_.resize(branches);
