@@ -43,9 +43,6 @@ Every step kept all 107 digests: the 36 scenarios with substations from a cold s
 | The areas' frequencies are heard and measured on the team | Not measured apart. They were 0.55 ms on one thread, after the last state. | | |
 | Links are ranked in their batches, and conflicts examined beside the division | The solve stage, four runs each | 3.94 to 4.22 | 3.97 to 4.14, which is within the noise |
 
-## Together
-
-RESULTS
 
 ## What failed, and wrong guesses
 

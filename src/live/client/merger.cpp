@@ -245,7 +245,7 @@ Instant Merger::release(Instant now, const Prospects& prospects) {
     for (const CellId cell : cells) {
       if (waiting_.contains({*next_slot_, 1, cell})) continue;
       if (const auto skips = skips_due(cell); !skips.empty()) {
-        if (!is_past && now < deadline - lone_skip_lead &&
+        if (!is_past && now < deadline - lone_skip_lead && skips.front()->reason != narrow_link &&
             skips.size() < prospects.sources(*next_slot_, cell))
           return deadline - lone_skip_lead;
         skipped.push_back({.cell = cell, .by = skips.front()->by, .skip_reason = skips.front()->reason});
@@ -293,9 +293,10 @@ void Merger::release_first(const std::vector<CellId>& cells, std::vector<CellOut
   last_estimate_ = slot;
   Estimate estimate = joiner_.join(std::move(parts), std::move(skipped));
   estimate.mark = wire::Mark::first;
+  const Duration steady = net::steady_clock();  // First, so that no stall in between puts `due` off.
   const Duration time_left = rate_.time_of(slot) + deadline_ - clock_();
   estimate.overdue = time_left < 0us;
-  estimate.due = net::steady_clock() + time_left;
+  estimate.due = steady + time_left;
   if (handlers_.on_estimate) handlers_.on_estimate(estimate);
 }
 

@@ -139,6 +139,7 @@ class Stripe {
   std::optional<Duration> lacking_since_;
   std::optional<Duration> raced_until_;  // While a race lasts: how far its copies are counted.
   Duration shared_until_{};
+  Duration narrow_since_{}, narrow_until_{};
   Duration at_home_{}, came_home_{}, home_pause_;
   Duration started_ = net::steady_clock();
   Duration last_news_ = started_;

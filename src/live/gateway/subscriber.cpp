@@ -323,7 +323,12 @@ bool Subscriber::has_room() const {
   return outlet_.queued_bytes() < queued_bytes_max * std::max<std::size_t>(current_->cells.size(), 1);
 }
 
-bool Subscriber::is_idle() const { return outlet_.unsent_bytes() <= idle_bytes_max; }
+bool Subscriber::admits(Slot slot, Slot newest) {
+  const site::Settings& settings = holdings_.site->settings;
+  return outlet_.admits(settings.rate.time_of(slot), settings.rate.time_of(newest), settings.deadline);
+}
+
+bool Subscriber::is_idle() const { return !outlet_.is_narrow() && outlet_.unsent_bytes() <= idle_bytes_max; }
 
 void Subscriber::tell_of_model(CellId cell, Slot slot, const Known& known) {
   const bool is_wanted = known.plan->cells.contains(cell);
@@ -363,7 +368,8 @@ void Subscriber::send_preview(const Publication& proposal) {
   const auto known = std::ranges::find(known_, proposal.catalogue(), &Known::catalogue);
   if (!terms_.previews || takes_many_cells() || cursor == cursors_.end() ||
       !cursor->second.awaits(proposal.slot()) || known == known_.end() ||
-      !known->plan->cells.contains(proposal.cell()) || !proposal.is_compact() || !has_room()) {
+      !known->plan->cells.contains(proposal.cell()) || !proposal.is_compact() || !has_room() ||
+      outlet_.is_narrow()) {
     return;
   }
   // A confirmation is a second write, and the votes wait while previews are written. Only the pieces that
