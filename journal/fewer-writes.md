@@ -39,3 +39,20 @@ The first version also noted a lag of zero for each record that had no word, whi
 
 The two changes weren't run apart. By count, the standbys save 7,000 writes a second on all gateways, and the previews 4,500.
 
+## The client's own cost
+
+Of the subscribers' time, decoding buses took 31%, findings 16%, hashes and ciphers 11%, the kernel 11% and taps 4%.
+
+| Change | By itself |
+|---|---|
+| Numbers move to their buses' places eight at a time | 25% fewer instructions in `decode_chunk`. A whole `decode_estimate` of the storm went from 800 and 742 µs to 744 and 669. |
+| Findings are read with wide vectors | 25% fewer instructions in `decode_findings` |
+| Taps are too, and need no division | 904 to 835 samples, which is within the noise |
+| A name is copied at a fixed length, and a page is looked up once for its neighbours | 2,151 to 1,706 samples. Pages then grew eightfold, which wasn't measured. |
+| The hash's method is fetched once; incidents walk only the silent stations' channels | Not measured alone. The second had been 5% of the gateways' time. |
+
+Naming findings only when a program looks at them would have shortened the benchmark's age, and helped nobody who asks for findings.
+
+## What stands in the way
+
+The gateways still take 1.25 cores, where the target is 1.0. A third of that is events and incidents, which we didn't touch. Decoding is flat: no loop has over a fifth of it, and that one stores nine columns for each bus. Fewer columns would change what programs read. A correction still shares the gateway's thread with first versions.

@@ -47,3 +47,8 @@ Groups' gateways, and those of a site of one cell, still take every correction. 
 
 `watch` and `status` read the whole model, which took 2.4 s and 249 MB at 82,000 buses. A stored binary model would still grow with the grid. `watch` needs it only for the names of buses and events, and still reads it for those. `status` needs each cell's count of buses and the hash that is due, and now takes those from a gateway that knows of the same changes. It reads the model if there is no such gateway, or if an estimator has used another model within the hour.
 
+## What is left
+
+- Events and the console still take every cell on one gateway, and estimates aren't coded against keys. So the plan has 40 gateways' machines where 30 were the target.
+- On a link that is too narrow, each stripe's gateway sheds its own timestamps, so few records would be whole. That wasn't tried.
+- `status` still shakes hands with every node, one after another.
