@@ -44,6 +44,21 @@ Every step kept all 107 digests: the 36 scenarios with substations from a cold s
 | Links are ranked in their batches, and conflicts examined beside the division | The solve stage, four runs each | 3.94 to 4.22 | 3.97 to 4.14, which is within the noise |
 
 
+## Together
+
+These runs are of `checks_bench storm --live --from 2.9 --seconds 3 --threads 6`, which takes in the start of each attack. The seeds were new, and the machine had no other work. Four runs went at once, two of each version, on eight cores each. The later version also has the changes to [the solves](repeated-solves.md) and to the disputes and convictions.
+
+| Seed | Median from close to proposal, ms | 90th percentile | Worst | Processor time, with the helpers' spinning |
+|---|---|---|---|---|
+| 21, before | 10.4, 10.5 | 12.4, 13.0 | 16.6, 18.3 | 47, 47 |
+| 21, after | 7.3, 7.4 | 8.9, 8.8 | 14.7, 13.7 | 39, 40 |
+| 22, before | 11.5, 11.5 | 13.5, 13.3 | 15.7, 17.1 | 49, 51 |
+| 22, after | 8.2, 8.3 | 9.6, 9.9 | 12.4, 11.9 | 42, 42 |
+| 23, before | 10.7, 10.8 | 15.5, 15.4 | 24.5, 25.3 | 49, 49 |
+| 23, after | 7.3, 7.4 | 9.5, 9.6 | 16.9, 18.8 | 39, 41 |
+
+The serial time, by Amdahl's law, fell from between 3.0 and 3.5 ms to between 0.9 and 1.3. That understates both, as spinning counts as work. So the median meets the aim here, and seed 23's worst timestamp misses it. A live check is slower than these, as it shares the machine with the other nodes.
+
 ## What failed, and wrong guesses
 
 - **Searches without branches.** Writing each neighbour down and keeping it only if new took the search for frames from 0.48 to 0.27 ms, but gained nothing in the sides' search for plots (0.13 ms both ways).
