@@ -98,8 +98,27 @@ Where I read the lost remedies, a second cause fitted and is now named. On ACTIV
 
 Three guesses were wrong. Keeping the free branch beside every dead channel left 32 of 58 named alone, against 45. Keeping it beside a current that fits another branch moved 409 of 5,691 currents, against 449. The third was that a factor is loose if its sigma is over a tenth of it. A reading of five times the truth inflates its own sigma, and 6 of 122 ratios lost their remedy. It is now loose if it can't be told from 0.
 
+## Two mistakes side by side
+
+Seed 400,459 had two exchanged currents at the far end of a suspect branch. Only single currents were tried there, and now exchanges are too.
+
+The wrong remedies among four errors were of three kinds.
+
+| Kind | Change |
+|---|---|
+| Two mistakes agreed with each other, and the sound channels between them were blamed. What spoke for those was then put down to the model. | A remedy near two unexplained misfits is tried again with its channels taken for sound. It is withheld if that leaves fewer unexplained, or, for several channels, needs no more causes. Both sides are then named. |
+| One ratio on several currents fitted a little better than a wrong impedance, thanks to a second, slight error. | It needs a lead of 50, in place of 8. |
+| Two mistakes give the readings of one other. | None |
+
+| Seeds that had no part in the design | Before | After |
+|---|---|---|
+| Wrong remedies in 6,000 fleets with four errors | 8 | 6 |
+| Mended in those | 7,924 | 7,900 |
+
+The three wrong remedies of seeds 20,000 to 20,449 are gone. At first a remedy was withheld whenever the rival needed at most one more cause. With 20 errors in 100 buses, that mended 233 in place of 343. The present rule mends 807 in place of 828 on 150 such fleets, with 4 wrong remedies in place of 7. Under the first rule, 6,000 fleets with one error lost one remedy of 1,138, and had no wrong one.
+
 ## What is left
 
-Two errors side by side can leave just the readings of one other, such as a wrong impedance beside an unlisted load. No test of one operating point can tell those apart. Nor can one tell a tap far outside its range from two ratios behind it. There the usual mistake is named.
+Two errors side by side can leave just the readings of one other. Take a current that feeds a bus with no load, whose other line has a voltage sensor at each end. If that current reads twice the truth, it is twice the flow that those voltages give. So it is if the sensor is sound and that line has half the model's impedance, or if an unlisted load takes the rest. The first is a rival that is always tried. But where a third reading rules out each alone, both together can still fit, and no test of one operating point can tell them from the ratio. The single mistake is then named. That gives about one wrong remedy in 1,300 where every fleet has four errors. We took the six that are left for this kind from their lists of errors, and didn't prove each. Seed 42,120 still has a wrong ratio on four currents, which we didn't trace.
 
-In one of the 6,000 fleets with a usual error (seed 400,459), two exchanged currents gave a misfit of 5.1 sigmas, and only their neighbours were named, with no remedy. It was so before too, and hasn't been traced.
+Nor can one operating point tell a tap far outside its range from two ratios behind it. There the usual mistake is named.
