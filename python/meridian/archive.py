@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, BinaryIO
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from .equipment import look_up
+from .equipment import as_words, look_up
 from .gateways import Gateways, span_query
 from .gateways import Incomplete as Incomplete  # noqa: F401
 from .site import Site
@@ -87,7 +87,7 @@ class Archive:
         """
         asked = _listed(quantities) or "vm,va"
         rests = "".join(f",{name}_rest" for name in ("vm", "va") if name in asked.split(","))
-        query = {**span_query(start, end), "buses": _listed(buses), "quantities": asked + rests,
+        query = {**span_query(start, end), "buses": _equipment(buses), "quantities": asked + rests,
                  "corrections": "" if corrections else "false"}
         frame = _to_frame(self._read_tables("estimates", query, allow_incomplete))
         return self._named(frame, "buses", start, end)
@@ -133,9 +133,13 @@ def _listed(items: Iterable[object]) -> str:
     return items if isinstance(items, str) else ",".join(map(str, items))
 
 
+def _equipment(words: Iterable[int | str]) -> str:
+    return words if isinstance(words, str) else ",".join(as_words(words))
+
+
 def _readings_query(start: datetime, end: datetime, stations: Iterable[int | str],
                     names: Iterable[str]) -> dict[str, str]:
-    return {**span_query(start, end), "stations": _listed(stations), "channels": _listed(names)}
+    return {**span_query(start, end), "stations": _equipment(stations), "channels": _listed(names)}
 
 
 def _phasors(sizes: ArrayLike, degrees: ArrayLike) -> NDArray[Any]:

@@ -48,11 +48,17 @@ class Equipment:
         return [NamedStation(**entry) for entry in look_up(self._gateways, "stations", words, span)]
 
 
-def look_up(gateways: Gateways, kind: str, words: Iterable[int | str] | None,
-            span: tuple[datetime, datetime] | None) -> list[dict[str, Any]]:
-    listed = [] if words is None else [words] if isinstance(words, str) else [str(word) for word in words]
+def as_words(words: Iterable[int | str]) -> list[str]:
+    """For a list with commas between its items, in which such a name would stand for others."""
+    listed = [words] if isinstance(words, str) else [str(word) for word in words]
     if any("," in word or not word for word in listed):
         raise ValueError("a name can't be empty or have a comma in it: give the number or the mRID")
+    return listed
+
+
+def look_up(gateways: Gateways, kind: str, words: Iterable[int | str] | None,
+            span: tuple[datetime, datetime] | None) -> list[dict[str, Any]]:
+    listed = [] if words is None else as_words(words)
     batches = [",".join(listed[at:at + _WORDS_A_REQUEST]) for at in range(0, len(listed), _WORDS_A_REQUEST)]
     when = span_query(*span) if span else {}
     return [entry for batch in ([""] if words is None else batches)

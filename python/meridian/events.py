@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime, timedelta
 from typing import Any, BinaryIO
 
+from .equipment import as_words
 from .gateways import Gateways, Incomplete, span_query
 from .site import Site
 
@@ -85,7 +86,7 @@ class Events:
         It raises Incomplete if some may be missing, as when no gateway watched a part of the span. With
         `allow_incomplete`, the list says so itself.
         """
-        answer = self._ask(**span_query(start, end), buses=",".join(map(str, buses)),
+        answer = self._ask(**span_query(start, end), buses=",".join(as_words(buses)),
                            kinds=kinds if isinstance(kinds, str) else ",".join(kinds))
         found = EventList(answer)
         if found.doubts and not allow_incomplete:

@@ -84,6 +84,17 @@ def test_an_unknown_name_is_refused_and_stays_text(site):
     assert Api(site).open("live", buses="nowhere").status == 400
     with pytest.raises(Refused, match="nowhere"):
         Subscription(Site.load(site.folder), Filter(buses=["nowhere"]))
+    for name in "", "bar-s,bar-e":
+        with pytest.raises(ValueError, match="comma"):
+            Archive(Site.load(site.folder)).estimates_frame(*site.span, [name])
+
+
+def test_orders_and_their_refusals_are_in_names(site):
+    refused = [site.run(*words, check=False).stderr
+               for words in (("tap", "line-s", "--ratio", 0.98), ("switch", "bar-s", "bar-e", "open"))]
+    assert "line-s" in refused[0] and "south/bar-s" in refused[1] and not MADE_UP.search("".join(refused))
+    saved = site.run("switch", "bar-s", "s1", "release").stdout
+    assert "cap-s" in saved and not MADE_UP.search(saved)
 
 
 def test_no_text_shows_a_number_made_from_an_mrid(site):

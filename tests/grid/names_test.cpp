@@ -71,7 +71,7 @@ TEST(Names, NamesakesAreListedAndToldApartByVoltage) {
   EXPECT_EQ(refusal_of_bus(finder, "forks hv 138kV"), std::to_string(buses[1].number));
   EXPECT_EQ(refusal_of_bus(finder, buses[2].name), std::to_string(buses[3].number));
   EXPECT_EQ(finder.captions().bus(buses[3].number), std::to_string(buses[3].number));
-  for (const char* word : {"", "kV", "138 kV", "forks hv 220 kV", "forks", "-1", "1.5", "(kV)"})
+  for (const char* word : {"", "kV", "138 kV", "forks hv 220 kV", "forks", "-1", "1.5", "1e0", "+1", "(kV)"})
     EXPECT_TRUE(refusal_of_bus(finder, word).starts_with("the model has no bus")) << word;
 }
 

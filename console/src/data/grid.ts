@@ -92,13 +92,19 @@ export class Grid {
     return `${this.branches.transformer[row] ? "Transformer" : "Line"} ${words}`.trim();
   }
 
+  nameOf(subject: Subject): string {
+    const table = { bus: this.buses, line: this.branches, station: this.stations }[subject.kind];
+    return table.name?.[this.rowOf(subject) ?? -1] ?? "";
+  }
+
   /** All that a search should find it by. */
   aliases(subject: Subject): string {
     const row = this.rowOf(subject) ?? -1;
     if (subject.kind === "station") return this.title(subject);
     const mrid = (subject.kind === "bus" ? this.buses : this.branches).mrid?.[row] ?? "";
     const turned = subject.kind === "line" ? subject.key.replace(/^(\d+)-(\d+)/, "$2-$1") : "";
-    return [this.title(subject), subject.key, turned, mrid].join(" ");
+    const level = subject.kind === "bus" ? `${this.buses.kv[row]} kV` : "";
+    return [this.title(subject), subject.key, turned, mrid, level].join(" ");
   }
 
   busesOf(subject: Subject): number[] {

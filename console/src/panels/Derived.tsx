@@ -150,8 +150,8 @@ export function AnglePairs({ picture }: { picture: Picture }) {
       </table>
       <form className="actions" onSubmit={add}>
         <input
-          placeholder="Two bus numbers"
-          title="Or two names, with a comma between them"
+          placeholder="Two buses"
+          title="Two numbers, or two names with a comma between them"
           value={text}
           onChange={(event) => setText(event.target.value)}
         />

@@ -10,7 +10,11 @@ function indexOf(grid: Grid) {
     ...grid.stations.id.map((_, row) => grid.station(row)),
     ...grid.branchNames.map((_, row) => grid.line(row)),
   ];
-  return subjects.map((subject) => ({ subject, title: grid.aliases(subject).toLowerCase() }));
+  return subjects.map((subject) => ({
+    subject,
+    title: grid.aliases(subject).toLowerCase(),
+    name: grid.nameOf(subject).toLowerCase(),
+  }));
 }
 
 /** Titles with every word of the query in them; those with an exact number or name first. */
@@ -18,7 +22,10 @@ function find(index: ReturnType<typeof indexOf>, query: string): Subject[] {
   const words = query.toLowerCase().trim().split(/\s+/);
   const matches = index.filter(({ title }) => words.every((word) => title.includes(word)));
   const exact = matches.filter(({ title }) => words.every((word) => title.split(/[ /,]/).includes(word)));
-  return [...new Set([...exact, ...matches])].map(({ subject }) => subject);
+  const whole = words.join(" ");
+  const numbered = exact.filter(({ subject }) => String(subject.key) === whole);
+  const named = matches.filter(({ name }) => name === whole);
+  return [...new Set([...numbered, ...named, ...exact, ...matches])].map(({ subject }) => subject);
 }
 
 export function Search({ grid }: { grid: Grid }) {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
+#include <charconv>
 
 #include "tables/text.hpp"
 
@@ -56,10 +56,13 @@ std::vector<Finder::Match> Finder::branches(std::string_view word) const {
 }
 
 std::optional<std::int32_t> as_number(std::string_view word) {
-  const double value = tables::parse_number(tables::trim(word)).value_or(no_value);
-  if (!(value >= 0 && value <= std::numeric_limits<std::int32_t>::max()) || value != std::floor(value))
+  std::string digits(tables::trim(word));
+  if (digits.ends_with(".0")) digits.resize(digits.size() - 2);  // As pandas writes a column with gaps.
+  std::int32_t number = 0;
+  const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), number);
+  if (error != std::errc{} || end != digits.data() + digits.size() || digits.starts_with('-'))
     return std::nullopt;
-  return static_cast<std::int32_t>(value);
+  return number;
 }
 
 std::int32_t only_match(std::vector<Finder::Match> matches, std::string_view noun, std::string_view word) {

@@ -32,7 +32,7 @@ class Finder {
   std::unordered_multimap<std::string, StationIndex> stations_;
 };
 
-// A word that is a number is never a name.
+// A word of digits is never a name. Others that could be read as numbers, such as 2E1, may well be.
 std::optional<std::int32_t> as_number(std::string_view word);
 
 // Throws Error unless the matches have one number. `noun` is "bus", "station" or "branch".

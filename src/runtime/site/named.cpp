@@ -88,7 +88,11 @@ std::string describe(const Action& action, const Site& site) {
   const grid::Captions& captions =
       finder_of(site.models.from(site.slot_at(wall_clock())).front().model).captions();
   const auto end = captions.find_end(fmt::format("{}-{}/{}", branch->bus, branch->to_bus, branch->circuit));
-  return end ? fmt::format("{}, which is {}", text, captions.branch(end->branch)) : text;
+  const std::string numbers = fmt::format("{}-{}{}", branch->bus, branch->to_bus,
+                                          branch->circuit.empty() ? "" : " circuit " + branch->circuit);
+  const std::size_t place = text.find(numbers);
+  return end && place != std::string::npos ? text.replace(place, numbers.size(), captions.branch(end->branch))
+                                           : text;
 }
 
 BranchName Named::branch(std::string_view word) const {

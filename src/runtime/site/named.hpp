@@ -20,7 +20,7 @@ struct Named {
   [[nodiscard]] BranchName branch(std::string_view word) const;  // In the model of `first`.
 };
 
-// As describe(action, rate), and with the name of a branch that it gives by numbers made from mRIDs.
+// As describe(action, rate), but with the name of a branch in place of numbers made from mRIDs.
 std::string describe(const Action& action, const Site& site);
 
 inline Named named_now(const Site& site) { return {site, site.slot_at(wall_clock())}; }

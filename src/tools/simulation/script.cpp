@@ -6,6 +6,8 @@
 
 #include "base/disk.hpp"
 #include "base/log.hpp"
+#include "grid/captions.hpp"
+#include "grid/equipment/directory.hpp"
 #include "net/loop.hpp"
 #include "site/history/orders.hpp"
 
@@ -117,11 +119,19 @@ std::vector<std::shared_ptr<const Plot>> disturb(const site::Site& site, const G
 std::string describe(const Plot& plot, const grid::Model& model) {
   const auto number_of = [&](grid::BusIndex bus) { return model.network.buses[bus].number; };
   std::string text(to_string(plot.event.what));
-  if (!plot.buses.empty()) return text + fmt::format(" at bus {}", number_of(plot.buses.front()));
+  // A scenario's own words are numbers, unless those mean nothing to its reader.
+  const auto is_made_up = [&](grid::BusIndex bus) { return number_of(bus) >= grid::made_up_number_least; };
+  if (!plot.buses.empty()) {
+    const std::int32_t bus = number_of(plot.buses.front());
+    return text + " at bus " +
+           (is_made_up(plot.buses.front()) ? grid::Captions(model.network).bus(bus) : std::to_string(bus));
+  }
   for (const grid::BranchIndex index : plot.branches) {
     const grid::Branch& branch = model.network.branches[index];
-    text += fmt::format("{} {}-{} circuit {}", index == plot.branches.front() ? " of" : ",",
-                        number_of(branch.from), number_of(branch.to), branch.circuit);
+    text += index == plot.branches.front() ? " of " : ", ";
+    text += is_made_up(branch.from) ? grid::Captions(model.network).branch(index)
+                                    : fmt::format("{}-{} circuit {}", number_of(branch.from),
+                                                  number_of(branch.to), branch.circuit);
   }
   if (plot.stations.size() == 1)
     return text + fmt::format(" at station {}", model.stations[plot.stations[0]].id);

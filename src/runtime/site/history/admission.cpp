@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "grid/captions.hpp"
 #include "grid/topology.hpp"
 #include "site/history/history.hpp"
 #include "site/retention.hpp"
@@ -33,8 +34,12 @@ class Judge {
 
   void operator()(const SetSwitch& action) const { find_branch(action.branch, action.from_slot); }
   void operator()(const SetTap& action) const {
-    require(find_branch(action.branch, action.from_slot).transformer, "the branch {}-{} is not a transformer",
-            action.branch.bus, action.branch.to_bus);
+    if (const BranchName& name = action.branch; !find_branch(name, action.from_slot).transformer) {
+      const grid::ModelPtr model = site_.model_at(action.from_slot);
+      const std::string key =
+          fmt::format("{}-{}{}{}", name.bus, name.to_bus, name.circuit.empty() ? "" : "/", name.circuit);
+      require(false, "the branch {} is not a transformer", grid::Captions(model->network).branch(key));
+    }
     require(action.tap.value_or(1) >= tap_least && action.tap.value_or(1) <= tap_most,
             "a tap is from {} to {}", tap_least, tap_most);
     require(std::abs(action.shift_rad.value_or(0)) <= std::numbers::pi,
@@ -135,10 +140,13 @@ class Judge {
       require(topology.find_bus(bus) >= 0, "the model has no bus {}", bus);
     const auto end =
         topology.find_end(topology.find_bus(name.bus), topology.find_bus(name.to_bus), name.circuit);
-    require(end.has_value(), "{} joins the buses {} and {}",
-            name.circuit.empty() ? "no branch, or more than one," : "no circuit " + name.circuit, name.bus,
-            name.to_bus);
-    return model->network.branches[end->branch];
+    if (!end) {
+      const grid::Captions captions(model->network);
+      require(false, "{} joins the buses {} and {}",
+              name.circuit.empty() ? "no branch, or more than one," : "no circuit " + name.circuit,
+              captions.bus(name.bus), captions.bus(name.to_bus));
+    }
+    return model->network.branches[end.value().branch];
   }
   void require_concentrator(const std::string& name) const {
     const NodeSpec* node = site_.find_node(name);
