@@ -8,7 +8,7 @@ No fault of one machine cost a timestamp, but a second, quiet one spoiled second
 
 | Failure | Seeded, before | Seeded, after | Real, before | Real, after |
 |---|---|---|---|---|
-| Two machines of different zones freeze or lose power | 159 or 160 of 160, in all 8 pairs | SEEDED | 3 to 8 s | REAL |
+| Two machines of different zones freeze or lose power | 159 or 160 of 160, in all 8 pairs | 6 to 15, in 32 runs | 3 to 8 s | 10 of 486, frozen and unpowered |
 | A zone is lost after a machine elsewhere has flapped | 159; 160 | 0; 0 | 186 to 325 | 0 of 306 |
 | One disk stalls for 8 s while a zone is down | 224; 230 | 0; 0 | 254 | 0 of 570 |
 | Three disks stall for 8 s | 223 | 0 | 240 | Not run |
@@ -30,7 +30,27 @@ The move must not feed an overload, in which every path is slow. So the station 
 
 The first rule took one answer and a head start of 25 ms. `Tempo.AStarvedRegionShedsReceiptsKeepsItsPathsAndRecovers` showed that to be wrong. Where all concentrators run for 1 ms in every 38, a spare's answer can slip through just before a stall that they share. The spare must now answer twice, and a station whose receipts have lately been far apart waits longer before it calls. The first version also dialled spares straight after a restart of all concentrators, which another test forbids. They now wait 10 s after an outage.
 
-COST
+To send the second call straight after the first answer saved about one timestamp, and failed the starved region's test again. It was dropped.
+
+### At larger sizes
+
+| Stations | Two machines freeze, in calm | Spoilt |
+|---|---|---|
+| About 290, at 60 frames a second | 75 stations lose both paths. | 12 timestamps |
+| 873, at 20 a second, on four crowded cores | 171 do. | 7 timestamps, which is 0.35 s |
+| 3,200, at 60 a second | 739 do. | **471 of 486.** 598 stations were back within 0.5 s, and the other 141 took up to 7.8 s. |
+
+The last row is a miss. The freeze came 8 s after the nodes were ready, when every estimate still lacked some station. The 141 took as long as a station with no spare does. At that time any hiccup began a station's wait for its spare anew, so that is the likely cause, and the wait now adds up. The first two rows are from after that change, and the third wasn't run again.
+
+### What it costs
+
+By count, 3,200 stations have 3,200 more connections and handshakes, and send and get 1,600 more messages a second, beside about 500,000. At 1,100 buses, where each concentrator has its full 80 stations, three alternating pairs of runs gave these figures. The cost wasn't measured in pairs at full size.
+
+| | With no spare | With it |
+|---|---|---|
+| The four concentrators' cores | 0.26; 0.29; 0.27 | 0.26; 0.30; 0.30 |
+| The stations' cores | 0.35; 0.40; 0.36 | 0.36; 0.41; 0.40 |
+| The largest concentrator, MB | 63; 62; 62 | 67; 67; 67 |
 
 ## Zones
 
@@ -46,7 +66,20 @@ It also finds one if only three are read, which is `meridian resume`. If both di
 
 ## A narrow link
 
-NARROW
+A gateway sent its whole backlog, so on half a link every estimate came after the client's own skip. It now looks every 0.3 s at how many of its bytes the subscriber hasn't acknowledged. If the link is over three quarters of a deadline behind at three looks in a row, moves, and isn't gaining, the gateway sends only what that link's rate will bring in time. A link that has only stalled still gets everything.
+
+| Half the bandwidth, from 3 s on | Before | After |
+|---|---|---|
+| Seeded, 60 frames a second | None in time | At least 40%, and none late |
+| Real, two gateways behind one link, 30 a second | Not run | 91 of 240, and none late. The first came 4 s after the link narrowed. |
+| Real, two gateways, 10 a second | Not run | 23 of 80, and none late |
+| Real, one gateway, 10 a second | 0 of 80 | 36 of 80, of which 22 were marked `overdue` |
+
+At 10 a second, one record takes 200 ms of the 250 to cross half a link, so the last row is near the limit. Real links miss the 40% by their headers, the skips' own bytes, and the time that it takes to find the link out and drain it.
+
+The gateway's part alone gave 1 of 80 with two gateways, because the client kept asking the other one. It now stays while its gateway sheds, unless that falls silent or a new standby has appeared.
+
+Three mistakes took healthy links for narrow ones, and only storms at full size showed them. The lag at first included the estimate's own lateness. A word of the time that was unacknowledged was put down to the record before, which for one estimate a second is a lag of a second. And the kernel counts a preview's seals, which the gateway didn't.
 
 ## A model that is activated in the storm
 
