@@ -28,5 +28,19 @@ TEST(LinkWidth, NorIsAFeedOfOneEstimateASecond) {
   }
 }
 
+// Each record's preview has just been sent, and its seals outweigh the confirmation of the record before.
+TEST(LinkWidth, NorIsSuchAFeedWithPreviews) {
+  constexpr Instant start{1'800'000'000s};
+  constexpr std::size_t preview_bytes = 150'000, confirmation_bytes = 60, seals_bytes = 230;
+  LinkWidth width;
+  for (std::uint64_t second = 1; second < 20; ++second) {
+    const Instant timestamp = start + 1s * second;
+    width.admits(timestamp,
+                 {timestamp + 35ms, timestamp, 250ms, second * (preview_bytes + confirmation_bytes),
+                  [] { return preview_bytes + seals_bytes; }});
+    ASSERT_FALSE(width.is_narrow());
+  }
+}
+
 }  // namespace
 }  // namespace meridian::gateway

@@ -35,7 +35,9 @@ void LinkWidth::look(const View& link) {
                       to_seconds(link.now - std::exchange(looked_at_, link.now));
   delivered_bytes_ = delivered;
   // The first that has had to queue. The one before may long have arrived, but for some later message.
-  const auto oldest = std::ranges::upper_bound(offers_, delivered, {}, &Offer::sent_before);
+  // What waits is counted with its seals. Those of a preview must not pass for a part of the record before.
+  const std::uint64_t seals = (link.sent_bytes - delivered) / 32;
+  const auto oldest = std::ranges::upper_bound(offers_, delivered + seals, {}, &Offer::sent_before);
   const Duration lag = oldest != offers_.end() ? link.newest - oldest->timestamp : 0us;
   offers_.erase(offers_.begin(),
                 std::min(oldest, offers_.end() - std::min(offers_.size(), offers_kept_least)));
