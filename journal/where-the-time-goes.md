@@ -73,6 +73,13 @@ With all alike, the simulated stations queued behind 40 concentrators, which mak
 
 **That first broke overload.** With half the cores, 4% of the timestamps were usable where 38% had been, as the solves starved the concentrators. So an estimator's solves now go back to last place while it is strained or most concentrators are 10 ms late, and for 2 s more.
 
+That restores the old order under strain, **but not the old result**. `overload_bench half-cores --seed 79 --calm 6` then gave the figures below. The nodes need less than they did, so half of their need is a core fewer, and we have no run on equal cores. The solves may not have been the cause at all.
+
+| | Cores, of those needed | Usable and on time | Unusable | Acknowledgements' p99, s |
+|---|---|---|---|---|
+| 8cb8684b | 5 of 9.1 | 59% | 3 | 13.2 |
+| With solves that yield | 4 of 7.5 | 3% | 17 | 1.7 |
+
 This concerns only sites on one machine. Elsewhere no thread is a real-time one.
 
 ### Timestamps closed with batches unread
@@ -113,3 +120,63 @@ In one run of 60 s the host took eight of the 32 cores. It skipped 240 timestamp
 - Turns that queue behind each other, takeovers and waits for last words were in none of the slowest timestamps on a quiet host.
 - Eight solver threads took 6.8 ms against 8.4, but in a run where everything was a sixth quicker. They took more processor time even so, and we kept six.
 
+## The last table
+
+This is commit 91e6f091, for 60 s with seed 11. It also has the changes to the check, the reading of frames and the delivery, which have their own entries. The host took 7 core-seconds in all. **The median was 34.8 ms, p99 was 45.8, and p99.9 was 115.3.** Nothing was skipped, unusable or taken over, and the nodes took 12.6 cores.
+
+| Leg, ms | Limit | Median | p99 | Mean in the slowest 1% |
+|---|---|---|---|---|
+| The last frame leaves | 18.8 | 18.9 | 19.7 | 19.7 |
+| The proposer has the frames | 0.3 | 1.3 | 5.7 | 24.7 |
+| Proofs, asking, and the solver is free | | 0.5 | 1.0 | 1.3 |
+| The check | 1.9 | 8.2 | 13.0 | 17.6 |
+| Of that: channels, solve, test | | 0.4, 4.1, 0.5 | 0.6, 6.2, 1.5 | 0.8, 8.2, 2.1 |
+| Survey, grade, publish | | 1.4, 0.9, 0.8 | 2.6, 1.6, 1.4 | 2.7, 1.8, 1.7 |
+| Packing, the proposal, and the last gateway's decision | 0.7 | 0.7, 0.2, 1.2 | 1.1, 0.5, 2.2 | 1.2, 0.9, 2.8 |
+| The last gateway has sent, and the last subscriber | 1.2 | 1.0, 2.4 | 2.1, 5.1 | 2.4, 6.9 |
+| **All** | **23** | **34.8** | **45.8** | **77.4** |
+
+| Finished, ms after t | Median: half, 90%, last | p99: half, 90%, last |
+|---|---|---|
+| Concentrators have all frames | 19.2, 19.6, 19.9 | 21.0, 22.4, 22.9 |
+| The proposer has read their batches | 19.5, 20.0, 20.2 | 22.9, 24.8, 26.3 |
+| Estimators know the decision | 30.6, 30.8, 30.8 | 40.0, 42.7, 42.7 |
+| Gateways know it | 31.1, 31.2, 31.2 | 40.7, 41.0, 41.0 |
+| Subscribers have decoded it | 33.5, 34.3, 34.8 | 43.8, 45.0, 45.8 |
+
+| Share of the threads' time, % | Computing | Sending | Disk | Waiting for a core | For others |
+|---|---|---|---|---|---|
+| A concentrator, all the time | 7 | 1 | 0 | 5 | 87 |
+| The proposer, from the first of the last batches to the close | 61 | 2 | 0 | 0 | 37 |
+| The check's team | 87 | 0 | 0 | 0 | 13 |
+| The same in the slowest 1% | 73 | 0 | 0 | 2 | 24 |
+| A gateway, from the proposal to the decision | 67 | 33 | 0 | 0 | 0 |
+| A gateway, from there until it has sent | 63 | 36 | 0 | 0 | 0 |
+
+A helper that looks for work counts as computing. Of the slowest 36 timestamps, 24 were last for their frames, 11 for their check and one for the subscribers.
+
+These are the other storms after the priorities changed, each with part of the changes.
+
+| Seconds; seed | Median, p99.9, ms | Remarks |
+|---|---|---|
+| 30; 11 | 35.8, 58.4 | Options were switched. |
+| 16; 11 | 32.5, 57.0 | Eight threads |
+| 30; 12 | 34.8, 45.8 | Options were switched. |
+| 22; 13 | 34.6, 63.1 | An estimator, a concentrator and a store were killed, and a gateway and an estimator frozen. The slowest waited for the owned concentrator. |
+| 12; 11 | 36.5, 60.2 | Held to 24 cores, with no skip |
+| 25; 15 | 38.1, 59.9 | A busy host |
+| 60; 11 | 56.6, infinite | The host took eight cores: 240 skipped, and 19 unusable. |
+| 15; 11 | 34.2, 49.5 | |
+| 60; 11 | 34.2, infinite | Gateways took a preview's seals for a narrow link's backlog, and skipped 11 timestamps of subscribers that take one a second. That is fixed. Delivered, p99.9 was 122.5. |
+
+## What stands in the way
+
+**The median meets its target of 38 ms, and p99.9 misses its 48.** The system's own share of the median is 16 ms, or four times its limit, and half of that is the check.
+
+The last table's p99.9 comes from two spells of a quarter of a second, with 28 timestamps over 48 ms. Without those two half-seconds, the worst timestamp took 49.7 ms and the fourth worst 48.2. The other run of 60 s had three such spells, 14 to 17 s apart.
+
+In a spell, the same work takes two to three times the processor time in every process at once. The concentrators took 130 to 160 ms a timestamp in place of 55, and a check of one solve up to 130 in place of 44. They then queue for cores, and the concentrators finish last, as they rank lowest. **We don't know what begins a spell.** They keep no step with the stores' windows of 512 timestamps, and page faults rise only after they begin. The host may be the cause, or something in the guest that recurs, such as the unmapping of memory. A profile of the whole machine for 60 s, read beside `--marks`, should tell.
+
+One estimate of a calm run on a busy host was unusable, for lack of 466 channels that counted as on time. The simulator stamps a batch of frames before the call that sends them, and its threads had stalled then. We took that for the cause without proof, and left the judge as it is.
+
+`world_failover 3 40` now skips 4 timestamps with two slow estimators at sites 8 ms apart, where it skipped 23. Nothing here was aimed at that, and we didn't find which change did it.
