@@ -23,9 +23,19 @@ Each cell has the median and p99.9 of usable state age in ms, and then the times
 | The storm with three-phase frames | | **Never ready*** |
 | Calm, with plain three-phase devices | | **88; infinite; 257 of 1,200** |
 
+We ran five workloads again at 91e6f091, which has all of that work on speed.
+
+| Workload | 8cb8684b | 91e6f091 |
+|---|---|---|
+| The storm, for 40 s | 64; 174; 0 | 40; 51; 0 |
+| An estimator is killed | 65; infinite; 6 | 38; 50; 0 |
+| Calm, while four of the 40 concentrators freeze | 37; 196; 1 | 31; 153; 0 |
+| The storm on 16 cores, where late stations void both runs | 741 of 1,500 | **830 of 1,500** |
+| Calm, on half the cores | 35% usable on 6 cores, and none unusable | **14% on 5, and 8 unusable** |
+
 ## What they showed
 
-**A gain on a machine with room was a loss on one without.** With solvers above concentrators, a shortage of cores starved the frames, and acknowledgements took 11 s. Only the drill showed that, and no test did. [Where the time goes](where-the-time-goes.md) has the cure.
+**A gain on a machine with room was a loss on one without.** With solvers above concentrators, a shortage of cores starved the frames, and acknowledgements took 11 s. Only the drill showed that, and no test did. Solves now [yield under strain](where-the-time-goes.md), which won back only a part. On 16 cores the new code is no better than the old, as it has saved far more waiting than work.
 
 **Wide frames are the hard case.** `init --three-phase` gives each channel its three phases and three sequences, so that a frame has about 430 bytes. We had guessed that the cost was by the frame, and that width would matter little. A second try of that storm, on a quiet Xeon with its files in memory, did become ready, and then skipped 324 of 600 timestamps.
 
