@@ -169,7 +169,9 @@ def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypa
     assert cluster.run("export", *early).stdout == readings
     stored = cluster.run("history", *early).stdout.splitlines()
     for line, as_it_was in zip(stored, history.splitlines(), strict=True):
-        assert json.loads(line).items() >= json.loads(as_it_was).items()
+        # Names have come beside the numbers.
+        unnamed = json.loads(line, object_hook=lambda entry: {k: v for k, v in entry.items() if k != "name"})
+        assert unnamed.items() >= json.loads(as_it_was).items()
     slots = range(site.slot_of(first, RATE), site.slot_of(last, RATE))
 
     def all_acknowledged():
