@@ -3,8 +3,8 @@
 #include "alarms/entries.hpp"
 #include "archive/reader/reader.hpp"
 #include "cli/change_options.hpp"
+#include "cli/model_folder.hpp"
 #include "grid/equipment/equipment.hpp"
-#include "grid/places_table.hpp"
 #include "operations/models/model_changes.hpp"
 #include "operations/models/model_difference.hpp"
 #include "operations/models/shadow.hpp"
@@ -55,11 +55,7 @@ void export_model(const Options& options) {
     throw Error("{} is not empty", options.files.string());
   const grid::ModelPtr model =
       options.model.empty() ? operations::active_model(*site) : model_named(*site, options.model);
-  fs::create_directories(options.files);
-  site::write_model_files(options.files, *model);
-  // grid.m has these too, but the EMS's next file will take its place.
-  grid::write_ranges(model->network, options.files / "ranges.csv");
-  grid::write_places(model->network, options.files / "grid_places.csv");
+  write_model_folder(options.files, *model);
   fmt::print("Wrote the model {} to {}.\n", site::abbreviate(model->hash), options.files.string());
 }
 

@@ -1,0 +1,1 @@
+meridian_library(calibration meridian_solver meridian_estimation)

@@ -1,0 +1,1 @@
+meridian_tests(calibration meridian_calibration)
