@@ -26,6 +26,12 @@ struct Dice {
     const double size = radius * std::sqrt(between(0, 1));
     return size * turn();
   }
+  std::int32_t take_from(std::vector<std::int32_t>& items) {
+    std::swap(items[engine() % items.size()], items.back());
+    const std::int32_t item = items.back();
+    items.pop_back();
+    return item;
+  }
   double sign() { return between(0, 1) < 0.5 ? -1 : 1; }
 };
 
@@ -137,21 +143,28 @@ TEST(Calibration, FindsPlantedErrorsAndStatesTrueSigmas) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     Fleet fleet = dense_fleet(seed);
     const Calibration before = fleet.calibrate(fleet.day());
+    // Only where the sound grid's sigmas say that it can be told.
+    std::vector<ChannelIndex> voltages, currents;
+    std::vector<BranchIndex> lines;
+    for (ChannelIndex at = 0; at < std::ssize(fleet.gains); ++at) {
+      const bool is_voltage = fleet.model->channels[at].kind == grid::ChannelKind::voltage;
+      if (before.channels[at].sigma < (is_voltage ? 0.003 : 0.006))
+        (is_voltage ? voltages : currents).push_back(at);
+    }
+    for (const LineResult& line : before.lines)
+      if (line.reactance_sigma < 0.015) lines.push_back(line.branch);
+    ASSERT_GE(std::min({voltages.size(), currents.size(), lines.size()}), 10);
     std::set<ChannelIndex> bad_channels;
     std::set<BranchIndex> bad_lines;
-    // Only where the sound grid's sigmas say that it can be told.
-    while (bad_channels.size() < 6) {
-      const auto at = static_cast<ChannelIndex>(fleet.dice.engine() % fleet.gains.size());
-      const bool is_voltage = fleet.model->channels[at].kind == grid::ChannelKind::voltage;
-      if (is_voltage != (bad_channels.size() < 3) ||
-          before.channels[at].sigma > (is_voltage ? 0.002 : 0.005) || !bad_channels.insert(at).second)
-        continue;
-      fleet.gains[at] = 1 + fleet.dice.sign() * (is_voltage ? 0.02 : 0.05);
-    }
-    while (bad_lines.size() < 3) {
-      const LineResult& line = before.lines[fleet.dice.engine() % before.lines.size()];
-      if (line.reactance_sigma < 0.005 && bad_lines.insert(line.branch).second)
-        fleet.truth.branches[line.branch].impedance_pu *= 1 + 0.15 * fleet.dice.sign();
+    for (int count = 0; count < 3; ++count) {
+      const ChannelIndex voltage = fleet.dice.take_from(voltages);
+      const ChannelIndex current = fleet.dice.take_from(currents);
+      const BranchIndex line = fleet.dice.take_from(lines);
+      fleet.gains[voltage] = 1 + 0.02 * fleet.dice.sign();
+      fleet.gains[current] = 1 + 0.05 * fleet.dice.sign();
+      fleet.truth.branches[line].impedance_pu *= 1 + 0.15 * fleet.dice.sign();
+      bad_channels.insert({voltage, current});
+      bad_lines.insert(line);
     }
 
     const Calibration result = fleet.calibrate(fleet.day());
@@ -201,14 +214,12 @@ TEST(Calibration, ASteadyLoadGivesWideSigmasAndSaysSo) {
   Fleet fleet = dense_fleet(5);
   const Calibration varied = fleet.calibrate(fleet.day());
   const Calibration steady = fleet.calibrate(fleet.day(0));
-  const auto mean_sigma = [](const Calibration& result) {
-    double sum = 0;
-    for (const LineResult& line : result.lines) sum += line.reactance_sigma;
-    return sum / static_cast<double>(result.lines.size());
+  const auto sharp_lines = [](const Calibration& result) {
+    return std::ranges::count_if(result.lines, [](const auto& line) { return line.reactance_sigma < 0.01; });
   };
   EXPECT_GT(steady.unvaried, steady.relations / 2);
   EXPECT_LT(varied.unvaried, steady.unvaried / 2);
-  EXPECT_GT(mean_sigma(steady), 1.2 * mean_sigma(varied));
+  EXPECT_LT(2 * sharp_lines(steady), sharp_lines(varied));
   EXPECT_EQ(steady.findings.size(), 0);
   EXPECT_GE(fleet.share_within_three_sigmas(steady), 0.99);
 }

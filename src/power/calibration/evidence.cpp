@@ -15,11 +15,14 @@ constexpr std::size_t means_max = 192;
 constexpr double size_min_pu = 0.1;      // A smaller reading is taken to have the noise of this one.
 constexpr double noise_min = 1e-5;       // As a share. It keeps exact readings from giving a singular matrix.
 constexpr double power_over_noise = 16;  // Of a component that counts.
-constexpr double stray_over_median = 12;  // Of a squared residual. Noise passes it once in 4,000 readings.
-constexpr double leverage_max = 0.7;      // More, and a reading is all that shows some pattern.
+constexpr double variety_min = 3e-3;     // As a share. Less may be the noise of the noisier channels.
+constexpr double normal_share_min = 0.97;  // The cosine between the relations of the rows and of the model.
+constexpr double stray_over_median = 12;   // Of a squared residual. Noise passes it once in 4,000 readings.
+constexpr double median_over_mean = 0.05;  // Of a component's power. With less, a few readings make it up.
 // Errors that change with the load or the weather, and so don't average out. As shares.
 constexpr double current_wander = 1e-3;
 constexpr double voltage_wander = 1e-4;
+constexpr double resistance_wander = 0.03;  // About 8 °C of the conductor's temperature.
 
 Complex inner(std::span<const Complex> one, std::span<const Complex> other) {
   Complex sum;
@@ -88,24 +91,36 @@ struct Spectrum {
       }
     }
     signal = components_of(std::move(scatter));
+    const auto take_as_noise = [&](std::size_t index) {
+      const auto& [direction, power] = signal[index];
+      const Complex share = inner(direction, models_normal);
+      for (std::size_t at = 0; at < size; ++at) normal[at] += share * direction[at];
+      noise += std::norm(share) * power;
+      signal.erase(signal.begin() + index);
+    };
     do {
-      const Component& weakest = signal.back();
-      const Complex share = inner(weakest.direction, models_normal);
-      for (std::size_t at = 0; at < size; ++at) normal[at] += share * weakest.direction[at];
-      noise += std::norm(share) * weakest.power;
-      signal.pop_back();
-    } while (signal.size() > 1 && signal.back().power < power_over_noise * noise_per_channel());
+      take_as_noise(signal.size() - 1);
+    } while (signal.size() > 1 &&
+             signal.back().power < std::max(power_over_noise * noise_per_channel(), square(variety_min)));
+    for (std::size_t index = signal.size() - 1; index > 0; --index) {
+      const auto shows = [&](const auto& row) {
+        return std::norm(inner(signal[index].direction, row)) > median_over_mean * signal[index].power;
+      };
+      if (2 * std::ranges::count_if(rows, shows) < std::ssize(rows)) take_as_noise(index);
+    }
+    // Parallel branches give further directions without signal, and those must not stand in for the
+    // relation's.
+    const auto share_of = [&](const Component& one) {
+      return std::norm(inner(one.direction, models_normal));
+    };
+    while (signal.size() > 1 && length_of(normal) < normal_share_min * length_of(models_normal))
+      take_as_noise(std::ranges::max_element(signal.begin() + 1, signal.end(), {}, share_of) -
+                    signal.begin());
   }
 
   [[nodiscard]] double noise_per_channel() const { return noise / inner(normal, normal).real(); }
   [[nodiscard]] double misfit_of(std::span<const Complex> row) const {
     return std::norm(inner(normal, row)) / inner(normal, normal).real();
-  }
-  [[nodiscard]] double leverage_of(std::span<const Complex> row, std::size_t rows) const {
-    double most = 0;
-    for (const Component& one : signal)
-      most = std::max(most, std::norm(inner(one.direction, row)) / one.power);
-    return most / static_cast<double>(rows);
   }
 };
 
@@ -146,10 +161,7 @@ Rows without_strays(const Rows& all, const Phasors& normal) {
     Rows rows = all;
     const double limit = stray_over_median * keep_fittest(rows, half, spectrum) + square(noise_min);
     rows = all;
-    std::erase_if(rows, [&](const auto& row) {
-      return spectrum.misfit_of(row) > limit ||
-             (step == 2 && spectrum.leverage_of(row, best.size()) > leverage_max);
-    });
+    std::erase_if(rows, [&](const auto& row) { return spectrum.misfit_of(row) > limit; });
     if (rows.size() >= half) best = std::move(rows);
   }
   return best;
@@ -176,11 +188,18 @@ std::vector<Pattern> find_patterns(const Relation& relation, const grid::Model& 
 
   const Spectrum spectrum(rows, normal);
   const auto freedom = static_cast<double>(rows.size() - spectrum.signal.size());
+  // Heating changes the drop of a line's whole current, which passes for a part of the weaker patterns.
+  double heating_variance = 0;
+  for (std::size_t at = 0; at < size && relation.kind == Relation::Kind::same_voltage; ++at) {
+    if (model.channels[relation.channels[at]].kind == grid::ChannelKind::current)
+      heating_variance += square(resistance_wander * coefficients[at].real() * usual_pu[at]);
+  }
   std::vector<Pattern> patterns;
   for (const auto& [direction, power] : spectrum.signal) {
     // The first share is noise, doubled as relations have channels in common. The second is the bias of a
     // weak component, if the channels' noise isn't in proportion to their sizes.
     Pattern pattern{{}, spectrum.noise * (2 / freedom + 4 * spectrum.noise_per_channel() / power)};
+    if (!patterns.empty()) pattern.variance += heating_variance;
     for (std::size_t at = 0; at < size; ++at) {
       const Complex value = direction[at] * std::sqrt(power) * usual_pu[at];
       const bool is_current = model.channels[relation.channels[at]].kind == grid::ChannelKind::current;
