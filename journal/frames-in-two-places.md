@@ -15,19 +15,27 @@ For that concentrator it is a true limit. A right clock's backlog and a wrong cl
 | A store drops the second copy | Any store that lacks the first copy takes the second, and repair spreads it. Two stores that see the copies in opposite orders keep different ones. Not built. |
 | **A store that sees both copies marks the later place** | Chosen. |
 
-The mark is one more item with the same content, like a second verdict on a frame's time. So the log, sealing, repair and backups needed no change. Two writes to three of five stores share a store, which makes the mark. It is always the later place that gets it, so no order of arrival hides both.
+The mark is one more item with the same content, like a second verdict on a frame's time. So the log, sealing, repair and backups needed no change. Two writes to three of five stores share a store, which makes the mark. It is always the later place that gets it, so stores agree whatever the order of arrival.
 
-To find the other copy, a store keeps the shifts by which each station's frames were moved, with their spans. That is only a hint, and the block's content decides. A right frame with the same stamp is therefore never hidden.
+To find the other copy, a store keeps the shifts by which each station's frames were moved, with their spans. That is only a hint, and the block's content decides. A right frame with the same stamp is therefore never marked.
 
-A compromised concentrator could file a genuine frame early in order to hide it. So the mark names the concentrator of the earlier copy and lapses with its ban, and it never hides a frame that any path has a good or late verdict on. A mark doesn't count against a concentrator's two versions for a slot, or it could get the right frame of that slot refused.
+At first readers left a marked frame out, unless it had a good or late verdict. That was wrong. A compromised concentrator could file a genuine `time presumed` frame up to 30 days early, which hid it until a ban, and retention then deleted the only copy that could be read. A liar's copy and an honest first filing are the same bytes, so no rule can choose between them.
 
-`MovedFrames.AreReadOnceAtTheEarliestOfTheirPlaces` draws the order, the path, a power cut of all stores and two absent stores. All 12 seeds had doubles before, and none has now.
+| Option | Finding |
+|---|---|
+| Hide only if one path filed both | A store notes only the path that came first, so the liar files the true place too. Not built. |
+| Hide only a copy that is unusable | The liar adds its own verdict against the frame, and a ban can make such a frame usable again. Not built. |
+| **Hide nothing, and give the later copy a remark** | Chosen. The price is that an honest resend is read twice again, though a moved copy is never usable. |
+
+The mark names the concentrator of the earlier copy and lapses with its ban. It has no effect on a frame that any path has a good or late verdict on. A mark doesn't count against a concentrator's two versions for a slot, or it could get the right frame of that slot refused.
+
+`MovedFrames.AreMarkedAtAllButTheEarliestOfTheirPlaces` draws the order, the path, a power cut of all stores and two absent stores. In all 12 seeds, only the earliest copy of each frame is unmarked.
 
 ## What is left
 
 - A read can miss a mark until repair has spread it, if the two copies went to different stores and the one that has both is away.
 - The list of shifts isn't rebuilt by repair. If every store that took the first copy has lost its disk or is away at the resend, no mark is made.
-- Programs of release 0.5 pass the mark over, and show both copies as they did. So a concentrator still repeats its own earlier verdict where it has one.
+- Programs of release 0.5 pass the mark over, and show both copies with no remark. So a concentrator still repeats its own earlier verdict where it has one.
 
 ## A frozen reader cleared a slow clock
 

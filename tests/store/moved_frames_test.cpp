@@ -1,11 +1,15 @@
 // One frame that concentrators file in two places, as its stamp was out of reach for one of them.
 
+#include <sstream>
+
+#include "archive/reader/export.hpp"
 #include "store/rig.hpp"
 
 namespace meridian::testing {
 namespace {
 
-using Places = std::map<Bytes, std::set<Slot>>;  // By frame.
+using Places =
+    std::map<Bytes, std::map<Slot, bool>>;  // By frame, with whether each is marked as a later one.
 
 void file_under(Rig& rig, int path, SampleFrame frame, Slot slot, std::uint16_t code) {
   frame.slot = slot;
@@ -20,11 +24,26 @@ Places places_in(Rig& rig) {
   rig.reader().read_frames({0, rig.slot_now() + 1}, {}, [&](std::span<const archive::Block> blocks) {
     for (const archive::Block& block : blocks) {
       EXPECT_GT(block.size(), 0U);
-      for (std::size_t index = 0; index < block.size(); ++index)
-        places[{block[index].body.begin(), block[index].body.end()}].insert(block.slot_at(index));
+      for (std::size_t index = 0; index < block.size(); ++index) {
+        const archive::Item item = block[index];
+        Places::mapped_type& own = places[{item.body.begin(), item.body.end()}];
+        EXPECT_TRUE(own.emplace(item.slot, item.standing == wire::Standing::filed_earlier).second);
+      }
     }
   });
   return places;
+}
+
+// Of station 3's reading, if an export has one.
+std::optional<std::string> remarks_at(Rig& rig, Slot slot) {
+  archive::ArchiveReader reader = rig.reader();
+  std::stringstream rows;
+  archive::export_readings(reader, {{slot, slot + 1}, {3}, {"V2"}}, [&](auto text) { rows << text; });
+  for (std::string row; std::getline(rows, row);) {
+    std::erase(row, '"');
+    if (row.find(",V2,") != std::string::npos) return row.substr(row.rfind(',') + 1);
+  }
+  return std::nullopt;
 }
 
 void ban_the_first_path(Rig& rig) {
@@ -34,7 +53,7 @@ void ban_the_first_path(Rig& rig) {
 }
 
 // The copies come in either order, by either path, and to other stores or to restarted ones.
-TEST(MovedFrames, AreReadOnceAtTheEarliestOfTheirPlaces) {
+TEST(MovedFrames, AreMarkedAtAllButTheEarliestOfTheirPlaces) {
   constexpr std::array later_codes{wire::code_of_presumed_time, wire::delay_of_unconfirmed_time,
                                    wire::code_of_early_stamp, wire::delay_of_moved_frame};
   for (std::uint64_t seed = 0; seed < seed_count(12); ++seed) {
@@ -60,7 +79,7 @@ TEST(MovedFrames, AreReadOnceAtTheEarliestOfTheirPlaces) {
         if (random.chance(0.3)) std::swap(first, then);
         file_under(rig, 0, frame, first.slot, first.code);
         resent.push_back(then);
-        expected[frame.frame] = {slot};
+        expected[frame.frame] = {{slot, false}, {std::max(first.slot, then.slot), true}};
       }
     }
     rig.world.run_for(random.between(1s, 30s));
@@ -84,29 +103,51 @@ TEST(MovedFrames, AreReadOnceAtTheEarliestOfTheirPlaces) {
 }
 
 // The clock was set back, so the stamps come again. A path may bring only two versions for a slot.
-TEST(MovedFrames, HideNoOtherFrameWithTheirStamp) {
+TEST(MovedFrames, MarkNoOtherFrameWithTheirStamp) {
   Rig rig;
   const Slot stamped = rig.slot_now(), born = stamped - 70 * Slot{rig.site->settings.rate.per_second};
   const SampleFrame ahead = rig.station(3).frame(stamped), right = rig.station(3).frame(stamped, 0.1);
   file_under(rig, 0, ahead, born, wire::delay_of_moved_frame);
   file_under(rig, 0, ahead, stamped, wire::code_of_presumed_time);
   file_under(rig, 0, right, stamped, wire::code_of_presumed_time);
-  EXPECT_TRUE(places_in(rig) == (Places{{ahead.frame, {born}}, {right.frame, {stamped}}}));
+  EXPECT_TRUE(places_in(rig) ==
+              (Places{{ahead.frame, {{born, false}, {stamped, true}}}, {right.frame, {{stamped, false}}}}));
 }
 
-TEST(MovedFrames, OfALiarHideNoFrameThatWasReadLiveAndNoneOnceItIsBanned) {
+// The liar may also give its own verdict at the true place, and so be the path that the stores have noted.
+TEST(MovedFrames, OfALiarOnlyAddARemarkAndNoneToALiveFrameOrOnceItIsBanned) {
   Rig rig;
   const Slot stamped = rig.slot_now(), lead = 70 * Slot{rig.site->settings.rate.per_second};
-  const SampleFrame live = rig.station(3).frame(stamped), resent = rig.station(3).frame(stamped - 1);
-  for (const SampleFrame& frame : {live, resent}) {
+  const auto frame_at = [&](Slot slot) { return rig.station(3).frame(slot); };
+  const SampleFrame live = frame_at(stamped), before = frame_at(stamped - 1), after = frame_at(stamped - 2),
+                    claimed = frame_at(stamped - 3), disputed = frame_at(stamped - 4);
+  file_under(rig, 1, after, after.slot, wire::code_of_presumed_time);
+  file_under(rig, 0, claimed, claimed.slot, wire::code_of_presumed_time);
+  file_under(rig, 0, disputed, disputed.slot, wire::delay_of_wrong_clock);
+  for (const SampleFrame& frame : {live, before, after, claimed, disputed}) {
     file_under(rig, 0, frame, frame.slot - lead, wire::delay_of_moved_frame);
     file_under(rig, 1, frame, frame.slot, wire::code_of_presumed_time);
   }
   file_under(rig, 1, live, live.slot, live.delay_ms);
-  EXPECT_TRUE(places_in(rig)[live.frame].contains(live.slot));
-  EXPECT_FALSE(places_in(rig)[resent.frame].contains(resent.slot));
+  EXPECT_EQ(remarks_at(rig, live.slot), "");
+  for (const Slot slot : {before.slot, after.slot, claimed.slot})
+    EXPECT_EQ(remarks_at(rig, slot), "time presumed; also filed earlier");
+  EXPECT_EQ(remarks_at(rig, disputed.slot), "stamp far from now; also filed earlier");
   ban_the_first_path(rig);
-  EXPECT_TRUE(places_in(rig)[resent.frame].contains(resent.slot));
+  for (const Slot slot : {before.slot, after.slot, claimed.slot, disputed.slot})
+    EXPECT_EQ(remarks_at(rig, slot), "time presumed");
+}
+
+TEST(MovedFrames, OfALiarTakeNoFrameWithThemWhenTheyAreDeleted) {
+  Rig rig(1, sample_site(Rig::station_count, {.retention = 100s}));
+  const Slot early = rig.slot_now() + 2;
+  rig.flow(70s, 60);
+  const SampleFrame frame = rig.station(3).frame(early + 60 * Slot{rig.site->settings.rate.per_second});
+  file_under(rig, 1, frame, frame.slot, wire::code_of_presumed_time);
+  file_under(rig, 0, frame, early, wire::delay_of_moved_frame);
+  rig.flow(70s, 60);
+  EXPECT_EQ(remarks_at(rig, early), std::nullopt);
+  EXPECT_EQ(remarks_at(rig, frame.slot), "time presumed; also filed earlier");
 }
 
 }  // namespace

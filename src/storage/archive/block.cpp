@@ -69,13 +69,15 @@ void Block::keep_best_standings(std::span<const NodeId> distrusted) {
     return wire::disputes(entry.standing) && is_distrusted(entry);
   };
   std::size_t kept = 0;
+  std::vector<std::size_t> marked;
   bool is_placed = false;  // By any verdict on the last content.
   for (std::size_t index = 0; index < size(); ++index) {
     const Entry& entry = entries_[index];
     const bool is_first = kept == 0 || compare_contents((*this)[kept - 1], (*this)[index]) != 0;
     is_placed = (is_placed && !is_first) || !wire::leaves_its_place_open(entry.standing);
     if (entry.standing == filed_earlier) {
-      if (!is_first && !is_placed && !is_distrusted(entry)) --kept;
+      // Either copy may be the false one, and the earlier is deleted first, so a mark never takes one away.
+      if (!is_first && !is_placed && !is_distrusted(entry)) marked.push_back(kept - 1);
     } else if (is_first) {
       entries_[kept++] = entry;
     } else if (Entry& best = entries_[kept - 1]; is_void(best)) {
@@ -87,12 +89,12 @@ void Block::keep_best_standings(std::span<const NodeId> distrusted) {
     }
   }
   entries_.resize(kept);
-  if (distrusted.empty()) return;
   for (Entry& entry : entries_) {
     if (!is_void(entry) || wire::timing_in(entry.delay_ms).is_moved) continue;
     entry.delay_ms = wire::code_of_presumed_time;
     entry.standing = presumed;
   }
+  for (const std::size_t index : marked) entries_[index].standing = filed_earlier;
 }
 
 bool Block::insert(const Item& item) {

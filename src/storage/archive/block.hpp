@@ -128,7 +128,7 @@ class Block {
   std::size_t merge(const Block& other);
   // For readers: leaves one item for each content. A verdict against it lapses if one of the `distrusted`
   // gave it. One that was read both early and live gets the first's standing, and the second's delay.
-  // One that is filed earlier too is left out, unless a verdict puts it here, or one of them filed it there.
+  // One that is filed earlier too gets that standing, unless a verdict puts it here, or one of them did it.
   void keep_best_standings(std::span<const NodeId> distrusted);
   void reserve(std::size_t items, std::size_t bytes);
   [[nodiscard]] Block copy_with_room() const;  // A plain copy has none to spare.

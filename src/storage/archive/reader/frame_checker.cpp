@@ -131,6 +131,7 @@ std::string CheckedFrame::quality(bool tells_provisional) const {
             ? timing.text()
             : estimation::to_string(*reason));
   if (timing.is_late()) add(timing.text());
+  if (item.standing == wire::Standing::filed_earlier) add("also filed earlier");
   if (is_unconfirmed()) add("configuration unconfirmed");
   if (is_by_unlisted_path) add("unlisted path");
   if (tells_provisional && is_provisional()) add("provisional");

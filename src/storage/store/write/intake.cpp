@@ -418,7 +418,7 @@ archive::Holding Intake::admit(Instant now, node::Peer from, std::uint64_t id, s
 }
 
 // Two writes of three stores each share a store, which sees both copies. Its mark then spreads as any item
-// does. It is always the later place that gets it, so no order of arrival can hide both.
+// does. It is always the later place that gets it, so stores agree whatever the order of arrival.
 void Intake::mark_later_copies(Instant now, const Frame& frame, const archive::Item& item) {
   const Stream stream = frame.record.station;
   moved_.note(frame.record);
