@@ -33,13 +33,16 @@ class LiveStreamsTest : public ::testing::Test {
     return client;
   }
 
-  void publish(Slot slot, wire::Mark mark = wire::Mark::first) {
-    const grid::ModelPtr model = site->model_at(slot);
+  [[nodiscard]] client::Estimate estimate_of(Slot slot, wire::Mark mark = wire::Mark::first) const {
     estimation::State state;
-    state.buses.resize(model->network.buses.size());
+    state.buses.resize(site->model_at(slot)->network.buses.size());
     client::Estimate estimate{{{.mark = mark, .slot = slot}, {}, wire::pack_state(state).buses}};
     estimate.estimator = fmt::format("{}{}", std::string(150'000, ' '), label(slot, mark));
-    streams.publish(estimate, model);
+    return estimate;
+  }
+
+  void publish(Slot slot, wire::Mark mark = wire::Mark::first) {
+    streams.publish(estimate_of(slot, mark), site->model_at(slot));
     bool lull_is_over = false;
     net::Timer timer(loop, [&] { lull_is_over = true; });
     timer.start_in(2 * LiveStreams::lull_delay);
@@ -65,9 +68,11 @@ class LiveStreamsTest : public ::testing::Test {
   net::Address address{"127.0.0.1", net::Socket::listen_tcp({"127.0.0.1", 0}).local_port()};
   net::HttpServer server{loop, address, nullptr, [this](const ExchangePtr& exchange) {
                            exchange->admit();
+                           served = exchange;
                            streams.open(exchange, {site, {}, exchange->query});
                          }};
   LiveStreams streams{loop};
+  ExchangePtr served;  // The last.
   std::list<Client> clients;
 };
 
@@ -96,6 +101,28 @@ TEST_F(LiveStreamsTest, AStreamGetsNoCorrectionFromBeforeItsFirstRecord) {
   ASSERT_EQ(count_once_at_least(1, first_slot, wire::Mark::correction), 1);
   EXPECT_FALSE(client.has(label(first_slot - 2, wire::Mark::correction)));
   EXPECT_FALSE(client.has(label(first_slot - 1, wire::Mark::correction)));
+}
+
+TEST_F(LiveStreamsTest, ASlowReaderGetsItsSkipBeforeACorrectionOfThatTimestamp) {
+  const Client& client = connect("corrections=true");
+  // Nothing is read while the loop stands. This is more than a stream's queue and its sockets can hold.
+  constexpr Slot last = first_slot + 400;
+  for (Slot slot = first_slot; slot <= last; ++slot) streams.publish(estimate_of(slot), site->model_at(slot));
+  while (served->queued_bytes() > 0) loop.run_turn();
+  publish(last, wire::Mark::correction);
+  publish(last + 1);
+  ASSERT_EQ(count_once_at_least(1, last + 1), 1);
+  ASSERT_FALSE(client.has(label(last)));
+  ASSERT_TRUE(client.has(label(last, wire::Mark::correction)));
+  EXPECT_LT(client.text.rfind("read too slowly"), client.text.find(label(last, wire::Mark::correction)));
+  const auto count_of = [&](std::string_view part) {
+    Slot count = 0;
+    for (auto at = client.text.find(part); at != std::string::npos; at = client.text.find(part, at + 1))
+      ++count;
+    return count;
+  };
+  EXPECT_EQ(count_of("read too slowly") + count_of(fmt::format(" {}>", static_cast<int>(wire::Mark::first))),
+            last + 2 - first_slot);
 }
 
 TEST_F(LiveStreamsTest, WhatIsHeldKeepsItsOrder) {

@@ -239,12 +239,15 @@ bool LiveStreams::has_room(Stream& stream, const Rendering& rendering, Slot slot
     // Nothing can stand in for a missed correction, so the stream ends, which its client will notice.
     if (!first_record) stream.exchange.reset();
     if (!stream.missed_from) stream.missed_from = slot;
+    stream.missed_until = slot + 1;
     return false;
   }
-  if (stream.missed_from && first_record) {
+  // These skips are first records, so nothing may pass them.
+  if (stream.missed_from) {
     const Slot from = *std::exchange(stream.missed_from, std::nullopt);
+    const Slot until = first_record ? slot : stream.missed_until;
     stream.held.push_back(
-        {net::share(rendering.render({from, {}, "http", "the subscriber read too slowly"}, slot))});
+        {net::share(rendering.render({from, {}, "http", "the subscriber read too slowly"}, until))});
   }
   return true;
 }

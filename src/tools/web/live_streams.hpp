@@ -56,6 +56,7 @@ class LiveStreams {
     Slot from_slot = 0;
     Digest model{};                   // The one whose buses it has been told.
     std::optional<Slot> missed_from;  // While its queue is full.
+    Slot missed_until = 0;
     std::vector<net::Chunk> held;
     std::optional<Slot> first_slot;
   };
