@@ -43,6 +43,17 @@ class Holds : public ::testing::Test {
   Window window = 0;
 };
 
+TEST_F(Holds, AreSavedByAStoreWhoseCutHasOnlyJustHealed) {
+  start(5);
+  for (const Duration length : {6s, 15s}) {
+    const Fault cut = cut_off(*cluster, {stores[0]});
+    cluster->world.run_for(length);
+    cut.undo();
+    EXPECT_EQ(cluster->commit(*stores[0], hold_on(window++)), Result::saved) << to_seconds(length);
+    ASSERT_TRUE(cluster->await_ready(40s));
+  }
+}
+
 TEST_F(Holds, StoresThatAreCutOffDeleteNothing) {
   start(6);
   run_until_expiry_and(-8s);

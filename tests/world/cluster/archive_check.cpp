@@ -32,7 +32,6 @@ class SimulatedStoreLink final : public archive::StoreLink {
     host_.start();
     host_.dial(store_);
     await([this] { return mailbox().up; }, 1s);
-    host_.send(store_, archive::ReaderGreeting{});
   }
   ~SimulatedStoreLink() override { host_.kill(); }
 
@@ -81,7 +80,13 @@ std::optional<changes::Result> Cluster::commit_all(SimulatedHost& store,
 archive::ArchiveReader Cluster::reader() {
   return {
       site,
-      [this](const site::NodeSpec& store) { return std::make_unique<SimulatedStoreLink>(world, store.id); },
+      [this](const site::NodeSpec& store) {
+        auto link = std::make_unique<SimulatedStoreLink>(world, store.id);
+        // Only readers greet. A store that is out of touch hangs up on those, but not on one who brings a
+        // change.
+        link->send(encode(archive::ReaderGreeting{}), {});
+        return link;
+      },
       1,
       {.wall = [this] { return world.now(); }, .steady = [this] { return world.now() - World::beginning; }}};
 }

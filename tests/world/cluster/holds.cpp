@@ -85,12 +85,8 @@ class HoldTrial {
 
   void release(Window window) {
     const site::ReleaseHold action{hold_on(window).hold.name};
-    // As the command does. A store turns users away for a moment after it has been cut off.
-    std::optional<changes::Result> result;
-    for (SimulatedHost* store : cluster_.with(Role::store)) {
-      if (!result) result = cluster_.commit(*store, action);
-    }
-    if (result != changes::Result::saved) cluster_.audit.violation("progress: a hold can't be released");
+    if (cluster_.commit(*cluster_.with(Role::store).front(), action) != changes::Result::saved)
+      cluster_.audit.violation("progress: a hold can't be released");
     tell(fmt::format("window {} is released", window - first_));
     asked_.erase(window);
     promised_.erase(window);
