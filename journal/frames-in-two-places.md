@@ -45,4 +45,8 @@ A device can't make frames faster than its rate, so the hundredth frame of a bac
 
 ## An unrelated test that depends on its seed
 
-The list of shifts was first read at every start of a store. That one more job changed the order of the simulation's random draws, and `Summaries.AreNotSpoiltByAStoreThatWakesAfterTheirFramesAreDeleted` then ended with a needless doubt about a summary. No frame is moved in that test. The list is now read when a frame first needs it, and the doubt wasn't traced.
+The list of shifts was first read at every start of a store. That one more job changed the order of the simulation's random draws, and `Summaries.AreNotSpoiltByAStoreThatWakesAfterTheirFramesAreDeleted` then ended with a needless doubt about a summary. No frame is moved in that test. The list is now read when a frame first needs it, which only hid the doubt: 3 of 40 seeds had it.
+
+A trace showed the cause. The test's frozen store wakes with part of a window that the others have summarised and deleted. Their horizon of deletion then goes back by several windows, most likely because the frames that waited for that store look like a slow clock's. So the window counted as kept again, and repair copied the remnant to two more stores. On three stores it passed for saved frames that the summary lacked. A store now copies no frames into a window that it has deleted and that is too old for new frames, unless it is protected or can be regained whole. All 40 seeds pass.
+
+A first guess was that a deleted window waited for its summary along with the rest of its page. A change for that made no difference to any seed, and was dropped.

@@ -316,7 +316,14 @@ TEST_F(Summaries, DoNotHideSegmentsThatWentWhileTheStoresWereDown) {
   }
 }
 
-TEST_F(Summaries, AreNotSpoiltByAStoreThatWakesAfterTheirFramesAreDeleted) {
+class SeededSummaries : public ::testing::WithParamInterface<int>, public Summaries {
+ protected:
+  SeededSummaries() : Summaries(GetParam()) {}
+};
+// With the last three, the woken store puts off the others' deletions before it has deleted its own part.
+INSTANTIATE_TEST_SUITE_P(Store, SeededSummaries, ::testing::Values(1, 7, 19, 21));
+
+TEST_P(SeededSummaries, AreNotSpoiltByAStoreThatWakesAfterTheirFramesAreDeleted) {
   keep(15s, {}, 0s);
   await_summaries();
   const auto member = [&](int place) {

@@ -28,6 +28,9 @@ class Summaries : public ::testing::Test {
  protected:
   static constexpr Slot every = 32;
 
+  explicit Summaries(std::uint64_t seed = 1)
+      : rig(seed, sample_site(Rig::station_count), Rig::Summarizing::running) {}
+
   void SetUp() override {
     rig.start_estimators();
     for (Slot slot = past.from; slot < past.until; slot += every) {
@@ -143,7 +146,7 @@ class Summaries : public ::testing::Test {
     ASSERT_TRUE(rig.wait_for("caught_up"));
   }
 
-  Rig rig{1, sample_site(Rig::station_count), Rig::Summarizing::running};
+  Rig rig;
   const archive::SlotRange past{first_slot_of(window_of(rig.first_slot) - 12),
                                 first_slot_of(window_of(rig.first_slot) - 2)};
   archive::SlotRange asked = past;

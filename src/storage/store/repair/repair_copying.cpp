@@ -65,11 +65,17 @@ void Repair::plan_fetches(Instant now, const std::map<NodeId, RepairListing>& li
   pass_->shards_to_fetch.clear();
   pass_->own_versions.clear();
   const Absorbed::Versions& absorbed = absorbed_.in(difference.window);
+  // Deletions may have been put off since it made this one, as when a store wakes and takes frames that have
+  // waited for it. That store's remnant, once on three, would pass for saved frames which the summary lacks.
+  const bool frames_are_gone = !difference.regains && keeper_.is_too_old(difference.window) &&
+                               !keeper_.retention().is_protected(difference.window) &&
+                               segment_store_.deleted(Kind::frames).contains(difference.window);
   for (const auto& [identity, version] : versions) {
     const auto& [stream, fingerprint] = identity;
     const bool is_own = std::ranges::count(version.holders, host_.self()) > 0;
     if (is_own) pass_->own_versions[stream] = fingerprint;
     if (is_own || absorbed.contains(identity) ||
+        (frames_are_gone && kind_of_stream(stream) == Kind::frames) ||
         !keeper_.retention().is_kept(difference.window, kind_of_stream(stream)))
       continue;
     // Without a write-off, only its own copy ends its damage.

@@ -76,6 +76,11 @@ bool Retention::is_held(Window window) const {
   return held_.contains(window);
 }
 
+bool Retention::is_protected(Window window) const {
+  const std::scoped_lock lock(mutex_);
+  return protected_.contains(window);
+}
+
 WindowSet Retention::held() const {
   const std::scoped_lock lock(mutex_);
   return held_;

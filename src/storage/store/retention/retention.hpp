@@ -34,6 +34,7 @@ class Retention {
     return is_kept(window, Kind::frames) || is_kept(window, Kind::estimates);
   }
   [[nodiscard]] bool is_held(Window window) const;
+  [[nodiscard]] bool is_protected(Window window) const;
   [[nodiscard]] WindowSet held() const;
   [[nodiscard]] WindowSet unkept(Kind kind) const;
   [[nodiscard]] WindowSet unkept() const { return unkept(Kind::frames).shared_with(unkept(Kind::estimates)); }
