@@ -50,6 +50,21 @@ TEST_F(NarrowLink, OfHalfTheNeedBringsTwoFifthsOfTheEstimatesInTimeAndAllOnceItW
   EXPECT_EQ(cluster.audit.violations, std::vector<std::string>{});
 }
 
+// All its subscribers would lose those timestamps, where they can get them late or from another gateway.
+TEST_F(NarrowLink, OfARelayIsNeverShed) {
+  subscriber.kill();
+  subscriber.credential = {.role = Role::gateway};
+  subscriber.start();
+  cluster.world.run_for(2s);
+  const Slot from = cluster.present();
+  subscriber.bytes_per_second = needed * 0.7;
+  cluster.world.run_for(4s);
+  subscriber.bytes_per_second = 4 * needed;
+  cluster.world.run_for(2s);
+  for (Slot slot = from; slot < cluster.present() - 20; ++slot)
+    ASSERT_EQ(cluster.watcher(0).first_records.at(slot).skip_reason, std::nullopt) << slot - from;
+}
+
 TEST_F(NarrowLink, IsNotTakenForOneThatCatchesUpAfterAStall) {
   const Slot from = cluster.present();
   subscriber.bytes_per_second = needed / 20;

@@ -9,7 +9,10 @@ namespace meridian::gateway {
 // The way to one subscriber: a link of the host's, or a mailbox in this process.
 class Outlet {
  public:
-  Outlet(node::Host& host, node::Peer peer) : host_(&host), peer_(peer) {}
+  Outlet(node::Host& host, node::Peer peer) : host_(&host), peer_(peer) {
+    const Identity* identity = host.identity_of(peer);
+    may_shed_ = identity == nullptr || identity->role != Role::gateway;
+  }
   explicit Outlet(net::LocalLink link) : local_(std::move(link)) {}
 
   void send(const SharedBytes& message) {
@@ -48,9 +51,10 @@ class Outlet {
     return local_ ? queued_bytes() : host_->unsent_bytes(peer_);
   }
 
-  // As in LinkWidth.
+  // As in LinkWidth. Another gateway, such as a relay, gets everything: all its subscribers would lose what
+  // was shed.
   bool admits(Instant timestamp, Instant newest, Duration deadline) {
-    return local_ ||
+    return !may_shed_ ||
            width_.admits(timestamp, {host_->loop_time(), newest, deadline, sent_bytes_ + gathered_bytes_,
                                      [this] { return host_->undelivered_bytes(peer_) + gathered_bytes_; }});
   }
@@ -73,6 +77,7 @@ class Outlet {
   std::size_t gathered_bytes_ = 0;
   std::uint64_t sent_bytes_ = 0;
   LinkWidth width_;
+  bool may_shed_ = false;
   bool is_gathering_ = false, is_muted_ = false;
 };
 

@@ -76,6 +76,13 @@ bool SimulatedHost::send_datagram(node::Peer to, ByteView message) {
   return world_.send_datagram(*this, to, message);
 }
 std::size_t SimulatedHost::queued_bytes(node::Peer to) const { return world_.queued_bytes(*this, to); }
+const Identity* SimulatedHost::identity_of(node::Peer peer) const {
+  for (const SimulatedHost& host : world_.hosts()) {
+    if (host.credential && host.peer() == peer) return &*host.credential;
+  }
+  return nullptr;
+}
+
 void SimulatedHost::disconnect(node::Peer peer) { world_.hang_up(*this, peer); }
 void SimulatedHost::dial(node::Peer peer) { world_.dial(*this, peer); }
 std::uint64_t SimulatedHost::random() { return world_.random().next(); }

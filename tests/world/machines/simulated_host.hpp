@@ -31,6 +31,7 @@ class SimulatedHost final : public node::Host {
   [[nodiscard]] bool time_has_witness() const override { return cluster_clock_.has_witness(); }
   [[nodiscard]] bool time_is_proven() const override { return cluster_clock_.is_proven(); }
   [[nodiscard]] bool time_is_in_doubt() const override { return cluster_clock_.is_in_doubt(steady()); }
+  [[nodiscard]] const Identity* identity_of(node::Peer peer) const override;
   void disconnect(node::Peer peer) override;
   void adopt_site(site::SitePtr site) override;
   void wake_by(Instant time) override;
@@ -58,12 +59,13 @@ class SimulatedHost final : public node::Host {
   void post(std::function<void(Instant now)> action);
 
   int zone = 0;
-  bool tells_time = true;       // If it is an estimator.
-  Duration lag{};               // Added to all that it sends and receives.
-  std::string starved_worker;   // From the next start, the one of this name never gets the processor.
-  Duration job_time = 1ms;      // A worker's job takes up to this long, apart from the disk.
-  std::size_t cores = 64;       // Its workers' jobs wait for one, so work that is done twice costs time.
-  double bytes_per_second = 0;  // Each way, shared evenly by the links that are busy. 0: no limit.
+  bool tells_time = true;      // If it is an estimator.
+  Duration lag{};              // Added to all that it sends and receives.
+  std::string starved_worker;  // From the next start, the one of this name never gets the processor.
+  Duration job_time = 1ms;     // A worker's job takes up to this long, apart from the disk.
+  std::size_t cores = 64;      // Its workers' jobs wait for one, so work that is done twice costs time.
+  std::optional<Identity> credential;  // What its links show. Most tests need none.
+  double bytes_per_second = 0;         // Each way, shared evenly by the links that are busy. 0: no limit.
   std::map<std::string, Duration> job_times;  // In place of `job_time`, for the workers of these names.
   // If given, it takes the place of `cores`, and the node's own thread needs time too. Hosts may share one.
   Processor* processor = nullptr;
