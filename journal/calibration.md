@@ -50,5 +50,5 @@ A file of 168 readings of 3,191 stations on ACTIVSg10k took 15 s of one core and
 ## What stands in the way
 
 - The Polish grid's VTs fall short of nine in ten. A planted 2% comes on top of the 1%, so some are hardly off. With exactly 2%, seeds 1 to 5 gave 28 + 1 of 37. The missed ones all kept a sigma near 0.5%, as in a group of two or three, where +1% and -1% read alike. Relations through unmetered zero injections would join such groups.
-- A week of a full-size site's archive hasn't been timed, and no storm has been run on a calibrated site.
+- A week of a full-size site's archive hasn't been timed, and no storm has been run on a calibrated site. On a busy machine, 52 windows of a site of five stations took 8 s, as each is a query of its own.
 - Unbalance needs the single phases, which neither the summaries nor a file of readings has.
