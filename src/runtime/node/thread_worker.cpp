@@ -30,9 +30,13 @@ void ThreadWorker::submit_with_epilogue(std::function<void()> work, std::functio
 void ThreadWorker::stop() { threads_.clear(); }
 
 void ThreadWorker::serve(const std::stop_token& stop) {
+  const std::stop_callback wake(stop, [this] {
+    const std::scoped_lock lock(mutex_);
+    waiting_.notify_all();
+  });
   while (true) {
     std::unique_lock lock(mutex_);
-    waiting_.wait(lock, stop, [this] { return !jobs_.empty(); });
+    waiting_.wait(lock, [&] { return stop.stop_requested() || !jobs_.empty(); });
     if (stop.stop_requested()) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();

@@ -32,7 +32,7 @@ class ThreadWorker final : public Worker {
   std::function<Instant()> clock_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // What it has posted can outlast it.
   std::mutex mutex_;
-  std::condition_variable_any waiting_;
+  std::condition_variable waiting_;  // The kind that takes a stop token costs a second lock for each job.
   std::deque<Job> jobs_;
   std::vector<std::jthread> threads_;
 };
