@@ -16,6 +16,7 @@ void expect_round_trip(const Block& block) {
   const Block again = decode_block(encode_block(block));
   EXPECT_EQ(again.key(), block.key());
   ASSERT_EQ(again.size(), block.size());
+  EXPECT_EQ(count_items(encode_block(block)), counts_of(block));
   for (std::size_t index = 0; index < block.size(); ++index)
     ASSERT_EQ(encode(again[index]), encode(block[index]));
   for (const Configuration& configuration : block.configurations()) {
@@ -60,6 +61,21 @@ TEST(BlockCodec, AnyBytesComeBackExactly) {
   }
 }
 
+TEST(BlockCodec, WordsComeBackFromFramesOfEverySize) {
+  std::mt19937_64 random(1);
+  for (std::size_t size = 40; size < 160; ++size) {
+    Block block({window, 1});
+    for (Slot slot = first; slot < first + 60; ++slot) {
+      // Every third word is two steady integers, which are coded apart.
+      Bytes bytes(size + size % 3);
+      for (std::size_t at = 0; at < bytes.size(); ++at)
+        bytes[at] = at / 4 % 3 != 0 ? random() : at % 2 == 0 ? 37 * at + size : random() % 4;
+      block.insert({slot, 1, ByteView(bytes).first(size), ByteView(bytes).subspan(size)});
+    }
+    expect_round_trip(block);
+  }
+}
+
 TEST(BlockCodec, NoisyFramesTakeLittleMoreThanTheirNoise) {
   constexpr int channels = 8;
   constexpr double sigma = 0.001;
@@ -82,6 +98,32 @@ TEST(BlockCodec, NoisyFramesTakeLittleMoreThanTheirNoise) {
     const double bits = 8 * static_cast<double>(encode_block(block).size()) / window_slots / channels / 2;
     EXPECT_LT(bits, entropy_bits + 0.8);
   }
+}
+
+TEST(BlockCodec, CountsItemsWithoutUnpackingTheirValues) {
+  const site::Site site = testing::sample_site(3, {}, 5, 60);
+  const testing::SampleStation station(site, 3);
+  Block block({window, 3});
+  for (Slot slot = first; slot < first + window_slots; ++slot) block.insert(station.frame(slot).item());
+  Bytes bytes = encode_block(block);
+  Reader envelope(bytes);
+  envelope.read<std::uint8_t>();
+  envelope.read<BlockKey>();
+  envelope.raw(2 * sizeof(std::uint32_t));
+  const ByteView values = envelope.read<ByteView>().subspan(100);
+  std::fill_n(bytes.begin() + (values.data() - bytes.data()), values.size(), 0);
+  EXPECT_THROW(decode_block(bytes), Malformed);
+  EXPECT_EQ(count_items(bytes), counts_of(block));
+}
+
+TEST(BlockCodec, CountsItemsWhateverTheSizeOfTheirConfigurations) {
+  Block block({window, 1});
+  const Bytes body{1};
+  for (wire::ConfigTag tag = 0; tag < 9; ++tag) {
+    block.add_configuration({tag, std::make_shared<const Bytes>(30'000, tag)});
+    block.insert({first + 2, tag, body});
+  }
+  expect_round_trip(block);
 }
 
 TEST(BlockCodec, RefusesEveryCutAndAnUnknownFormat) {

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "archive/column_codec.hpp"
+#include "base/best_instructions.hpp"
 #include "c37118/frame.hpp"
 
 namespace meridian::archive {
@@ -91,6 +92,72 @@ std::int32_t crc_of_row(const std::uint8_t* row, const Shape& shape) {
 
 using Rows = std::vector<const std::uint8_t*>;
 
+// A cache line of each row is more than the fastest cache holds, so a column that is taken from the rows
+// costs a miss for each value. Words are therefore moved eight at a time, by way of a strip that does fit.
+class Strip {
+ public:
+  Strip(const Shape& shape, std::size_t row_count)
+      : end_(shape.body_size < first + crc_size
+                 ? first
+                 : shape.body_size - crc_size - (shape.body_size - crc_size - first) % bytes),
+        rows_(end_ > first ? row_count : 0) {}
+
+  [[nodiscard]] bool covers(Field field) const { return field.offset >= first && field.offset < end_; }
+
+  // Both must be given every field that it covers, in order.
+  void gather(const Rows& rows, Field field, std::span<std::int32_t> column) {
+    const std::size_t word = word_of(field);
+    if (word == 0) {
+      with_best_instructions([from = rows.data(), to = std::span(rows_), offset = field.offset] {
+        for (std::size_t row = 0; row < to.size(); ++row) {
+          Octets octets;
+          std::memcpy(&octets, from[row] + offset, bytes);
+          swap_bytes(octets);
+          auto values = reinterpret_cast<Words>(octets);
+          order_as_integers(values);
+          std::memcpy(to[row].data(), &values, bytes);
+        }
+      });
+    }
+#pragma GCC unroll 4
+    for (std::size_t row = 0; row < column.size(); ++row) column[row] = rows_[row][word];
+  }
+
+  void scatter(Column column, Field field, std::uint8_t* table, std::size_t stride) {
+    const std::size_t word = word_of(field);
+#pragma GCC unroll 4
+    for (std::size_t row = 0; row < column.size(); ++row) rows_[row][word] = column[row];
+    if (word + 1 < words) return;
+    with_best_instructions(
+        [from = std::span(rows_), to = table + field.offset + field.width - bytes, stride] {
+          for (std::size_t row = 0; row < from.size(); ++row) {
+            Words values;
+            std::memcpy(&values, from[row].data(), bytes);
+            order_as_integers(values);
+            auto octets = reinterpret_cast<Octets>(values);
+            swap_bytes(octets);
+            std::memcpy(to + row * stride, &octets, bytes);
+          }
+        });
+  }
+
+ private:
+  static constexpr std::size_t first = 16;  // Where the words begin.
+  static constexpr std::size_t words = 8, bytes = 4 * words;
+  using Words [[gnu::vector_size(bytes)]] = std::int32_t;
+  using Octets [[gnu::vector_size(bytes)]] = std::uint8_t;
+
+  static std::size_t word_of(Field field) { return (field.offset - first) / 4 % words; }
+  static void order_as_integers(Words& bits) { bits ^= (bits >> 31) & 0x7FFF'FFFF; }
+  static void swap_bytes(Octets& octets) {
+    octets = __builtin_shufflevector(octets, octets, 3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12, 19,
+                                     18, 17, 16, 23, 22, 21, 20, 27, 26, 25, 24, 31, 30, 29, 28);
+  }
+
+  std::size_t end_;
+  std::vector<std::array<std::int32_t, words>> rows_;
+};
+
 void write_frames(const Shape& shape, const Rows& rows, ColumnWriter& columns, Bytes& verbatim) {
   const auto gather = [&](Field field, std::vector<std::int32_t>& column, std::size_t count_max = items_max) {
     column.resize(std::min(rows.size(), count_max));
@@ -101,13 +168,15 @@ void write_frames(const Shape& shape, const Rows& rows, ColumnWriter& columns, B
     field.width == 4 ? of_width(std::integral_constant<std::size_t, 4>{}) : of_width(field.width);
     return Column(column);
   };
-  std::vector<std::int32_t> whole;
+  Strip strip(shape, rows.size());
+  std::vector<std::int32_t> whole(rows.size());
   std::vector<std::int32_t> half;
   const auto bits_of = [&](Field field) {
     return ColumnWriter::choose(gather(field, half, ColumnWriter::sample_size)).bits_a_value();
   };
   for (const Field field : fields_of(shape)) {
-    const ColumnWriter::Choice choice = ColumnWriter::choose(gather(field, whole));
+    strip.covers(field) ? strip.gather(rows, field, whole) : void(gather(field, whole));
+    const ColumnWriter::Choice choice = ColumnWriter::choose(whole);
     if (field.width == 4) {
       // A word may be two 16-bit integers. Only then do its lower bits follow a course of their own.
       const Field upper{field.offset, 2};
@@ -146,17 +215,19 @@ void read_frames(const Shape& shape, std::size_t row_count, std::uint8_t* table,
     };
     field.width == 4 ? of_width(std::integral_constant<std::size_t, 4>{}) : of_width(field.width);
   };
-  const auto read = [&](Field field) {
-    columns.read(column);
-    scatter(field);
-  };
+  Strip strip(shape, row_count);
+  std::vector<std::int32_t> lower;
   for (const Field field : fields_of(shape)) {
-    if (field.width == 4 && columns.symbols().read<bool>()) {
-      read({field.offset, 2});
-      read({field.offset + 2, 2});
-    } else {
-      read(field);
+    const bool is_split = field.width == 4 && columns.symbols().read<bool>();
+    columns.read(column);
+    if (is_split) {
+      lower.resize(row_count);
+      columns.read(lower);
+      std::ranges::transform(column, lower, column.begin(), [](std::uint32_t high, std::uint32_t low) {
+        return order_as_integer(static_cast<std::int32_t>(high << 16 | (low & 0xFFFF)));
+      });
     }
+    strip.covers(field) ? strip.scatter(column, field, table, stride) : scatter(field);
   }
   if (shape.body_size >= crc_size) {
     columns.read(column);
@@ -197,31 +268,55 @@ void read_planes(std::span<std::uint8_t> bytes, Reader& in) {
   for (; done < bytes.size(); ++done) bytes[done] = from[done % planes][done / planes];
 }
 
-Bytes compress(ByteView symbols, int level) {
+// The first `head_size` symbols get a zstd block of their own, so that they can be read without the rest.
+Bytes compress(ByteView symbols, std::size_t head_size, int level) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
+  ZSTD_CCtx_setPledgedSrcSize(context.get(), symbols.size());
   // Symbols are mostly noise, in which shorter matches come by chance, take time and save nothing.
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, 7);
-  Bytes out(ZSTD_compressBound(symbols.size()));
-  const std::size_t size =
-      ZSTD_compress2(context.get(), out.data(), out.size(), symbols.data(), symbols.size());
-  MERIDIAN_CHECK(ZSTD_isError(size) == 0);
-  out.resize(size);
+  Bytes out(ZSTD_compressBound(head_size) + ZSTD_compressBound(symbols.size() - head_size));
+  ZSTD_outBuffer written{out.data(), out.size(), 0};
+  ZSTD_inBuffer read{symbols.data(), head_size, 0};
+  MERIDIAN_CHECK(ZSTD_compressStream2(context.get(), &written, &read, ZSTD_e_flush) == 0);
+  read.size = symbols.size();
+  MERIDIAN_CHECK(ZSTD_compressStream2(context.get(), &written, &read, ZSTD_e_end) == 0);
+  out.resize(written.pos);
   return out;
 }
 
-Bytes decompress(ByteView compressed, std::size_t size) {
+ZSTD_DCtx* context_to_decompress(ByteView compressed, std::size_t size) {
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                   ZSTD_freeDCtx);
   if (size > content_bytes_max || ZSTD_getFrameContentSize(compressed.data(), compressed.size()) != size) {
     throw Malformed("a block's size is damaged");
   }
+  ZSTD_DCtx_reset(context.get(), ZSTD_reset_session_only);
+  return context.get();
+}
+
+Bytes decompress(ByteView compressed, std::size_t size) {
+  ZSTD_DCtx* context = context_to_decompress(compressed, size);
   Bytes out(size);
-  if (ZSTD_decompressDCtx(context.get(), out.data(), size, compressed.data(), compressed.size()) != size) {
+  if (ZSTD_decompressDCtx(context, out.data(), size, compressed.data(), compressed.size()) != size) {
     throw Malformed("a block doesn't decompress");
   }
   return out;
+}
+
+// What the first zstd block holds, or less if it is damaged. Zstd asks for one at a time.
+ByteView decompress_first(ByteView compressed, std::size_t size) {
+  ZSTD_DCtx* context = context_to_decompress(compressed, size);
+  thread_local Bytes out(ZSTD_BLOCKSIZE_MAX);
+  ZSTD_outBuffer written{out.data(), out.size(), 0};
+  for (ZSTD_inBuffer read{compressed.data(), 0, 0}; written.pos == 0;) {
+    const std::size_t wanted = ZSTD_decompressStream(context, &written, &read);
+    if (ZSTD_isError(wanted) != 0) return {};
+    if (wanted == 0 || read.size == compressed.size()) break;
+    read.size = std::min(compressed.size(), read.size + wanted);
+  }
+  return ByteView(out).first(written.pos);
 }
 
 struct Labels {
@@ -242,6 +337,23 @@ Envelope open_envelope(ByteView bytes) {
     throw Malformed("a block's header is damaged");
   }
   return envelope;
+}
+
+SlotCounts count_in(const Envelope& envelope, ByteView symbols) {
+  ColumnReader columns(symbols, envelope.noise);
+  columns.symbols().read<std::vector<Shape>>();
+  for (auto left = columns.symbols().read<std::uint32_t>(); left > 0; --left) {
+    columns.symbols().read<wire::ConfigTag>();
+    columns.symbols().read<ByteView>();
+  }
+  std::vector<std::int32_t> places(envelope.item_count);
+  columns.read(places);
+  SlotCounts counts{};
+  for (const std::int32_t place : places) {
+    if (place < 0 || place >= window_slots) throw Malformed("a block's labels are damaged");
+    ++counts[place];
+  }
+  return counts;
 }
 
 }  // namespace
@@ -274,6 +386,7 @@ Bytes encode_block(const Block& block) {
   for (const Configuration& configuration : block.configurations())
     symbols(configuration.tag, ByteView(*configuration.bytes));
   for (const auto* column : labels.columns()) columns.write(*column);
+  const std::size_t head_size = columns.symbols().size();
 
   const bool estimates = holds_estimates(block.key().stream);
   Bytes verbatim;
@@ -286,7 +399,7 @@ Bytes encode_block(const Block& block) {
     }
   }
   // Estimates come compressed. A level below 0 only skims them for long repeats.
-  const Bytes compressed = compress(columns.symbols(), estimates ? -50 : 1);
+  const Bytes compressed = compress(columns.symbols(), head_size, estimates ? -50 : 1);
   const Bytes noise = columns.finish_noise();
   return encode(Envelope{current_format, block.key(), static_cast<std::uint32_t>(block.size()),
                          static_cast<std::uint32_t>(columns.symbols().size()), compressed, noise, verbatim});
@@ -305,21 +418,12 @@ std::optional<std::size_t> measure_block(ByteView bytes, Window window) {
 
 SlotCounts count_items(ByteView bytes) {
   const Envelope envelope = open_envelope(bytes);
-  const Bytes symbol_bytes = decompress(envelope.compressed_symbols, envelope.symbol_count);
-  ColumnReader columns(symbol_bytes, envelope.noise);
-  columns.symbols().read<std::vector<Shape>>();
-  for (auto left = columns.symbols().read<std::uint32_t>(); left > 0; --left) {
-    columns.symbols().read<wire::ConfigTag>();
-    columns.symbols().read<ByteView>();
+  try {
+    return count_in(envelope, decompress_first(envelope.compressed_symbols, envelope.symbol_count));
+  } catch (const Malformed&) {
+    // Labels can outgrow a zstd block.
+    return count_in(envelope, decompress(envelope.compressed_symbols, envelope.symbol_count));
   }
-  std::vector<std::int32_t> places(envelope.item_count);
-  columns.read(places);
-  SlotCounts counts{};
-  for (const std::int32_t place : places) {
-    if (place < 0 || place >= window_slots) throw Malformed("a block's labels are damaged");
-    ++counts[place];
-  }
-  return counts;
 }
 
 Block decode_block(ByteView bytes) {
