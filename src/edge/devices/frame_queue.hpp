@@ -4,6 +4,7 @@
 #include <deque>
 #include <utility>
 
+#include "base/byte_queue.hpp"
 #include "devices/arrival.hpp"
 
 namespace meridian::devices {
@@ -13,20 +14,18 @@ class FrameQueue {
  public:
   // The oldest go to make room.
   void push(ByteView frame, const Arrival& arrival, std::size_t bytes_max) {
-    bytes_.insert(bytes_.end(), frame.begin(), frame.end());
-    entries_.push_back({std::ssize(frame), arrival});
-    for (; bytes_.size() > bytes_max; entries_.pop_front())
-      bytes_.erase(bytes_.begin(), bytes_.begin() + entries_.front().bytes);
+    bytes_.push(frame);
+    entries_.push_back({frame.size(), arrival});
+    for (; bytes_.size() > bytes_max; entries_.pop_front()) bytes_.pop(entries_.front().bytes);
   }
 
   // The newest that fit in so many bytes.
   [[nodiscard]] std::vector<KeptFrame> frames(std::size_t bytes_max = SIZE_MAX) const {
     std::vector<KeptFrame> frames;
-    auto end = bytes_.end();
+    std::uint64_t end = bytes_.end();
     for (auto entry = entries_.rbegin();
-         entry != entries_.rend() && std::cmp_less_equal(bytes_.end() - end + entry->bytes, bytes_max);
-         end -= entry++->bytes)
-      frames.push_back({{end - entry->bytes, end}, entry->arrival});
+         entry != entries_.rend() && bytes_.end() - end + entry->bytes <= bytes_max; end -= entry++->bytes)
+      frames.push_back({bytes_.copy(end - entry->bytes, entry->bytes), entry->arrival});
     std::ranges::reverse(frames);
     return frames;
   }
@@ -40,11 +39,11 @@ class FrameQueue {
 
  private:
   struct Entry {
-    std::ptrdiff_t bytes = 0;
+    std::size_t bytes = 0;
     Arrival arrival;
   };
 
-  std::deque<std::uint8_t> bytes_;
+  ByteQueue bytes_;
   std::deque<Entry> entries_;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/prefetch.hpp"
+
 namespace meridian::devices {
 namespace {
 
@@ -27,6 +29,7 @@ StepDetector::StepDetector(const c37118::Configuration& configuration) {
 Step StepDetector::take(ByteView frame) {
   jumps_.clear();
   for (Block& block : blocks_) {
+    prefetch_bytes(block.tracks.data(), std::span(block.tracks).size_bytes());
     const c37118::RawBlock values(block.layout, frame.subspan(block.offset));
     for (std::size_t i = 0; i < block.tracks.size(); ++i) {
       Track& track = block.tracks[i];

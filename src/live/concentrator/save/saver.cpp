@@ -127,11 +127,9 @@ void Saver::save_plain(Instant now, const Judged& frame, Urgency urgency) {
                     : std::nullopt;
   if (ticket) {
     spool_->note_configuration(frame.configuration);
-    tickets_[*ticket].copy = &copies_.emplace_back(Copy{ticket,
-                                                        host_.steady_time(),
-                                                        frame.configuration,
-                                                        {record.frame.begin(), record.frame.end()},
-                                                        filing});
+    tickets_[*ticket].copy = &copies_.emplace_back(Copy{ticket, host_.steady_time(), frame.configuration,
+                                                        copied_frames_.end(), record.frame.size(), filing});
+    copied_frames_.push(record.frame);
   } else {
     spool({frame.configuration, record.frame, filing}, frame.origin, true);
   }
@@ -205,13 +203,15 @@ void Saver::spool_copies(Duration before) {
   for (; !copies_.empty() && (!copies_.front().ticket || copies_.front().since < before);
        copies_.pop_front()) {
     if (copies_.front().ticket) spool_copy(tickets_[*copies_.front().ticket]);
+    copied_frames_.pop(copies_.front().frame_bytes);
   }
 }
 
 // Even a full spool takes it, as it is in memory either way.
 void Saver::spool_copy(Held& held) {
   const Copy& copy = *std::exchange(held.copy, nullptr);
-  held.place = spool_->add_taken({copy.configuration, copy.frame, copy.filing});
+  const Bytes frame = copied_frames_.copy(copy.frame_at, copy.frame_bytes);
+  held.place = spool_->add_taken({copy.configuration, frame, copy.filing});
 }
 
 Spool::Answer Saver::take_from_spool(Instant now, const SpoolRecord& record, Spool::Place place,

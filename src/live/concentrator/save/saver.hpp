@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "archive/writer/replicator.hpp"
+#include "base/byte_queue.hpp"
 #include "concentrator/save/spool.hpp"
 #include "concentrator/save/tempo.hpp"
 #include "concentrator/save/waiting_room.hpp"
@@ -102,7 +103,8 @@ class Saver {
     std::optional<archive::Ticket> ticket;  // Nothing once they have.
     Duration since{};
     frames::ConfigurationPtr configuration;
-    Bytes frame;
+    std::uint64_t frame_at = 0;  // In copied_frames_.
+    std::size_t frame_bytes = 0;
     Filing filing;
   };
 
@@ -139,6 +141,7 @@ class Saver {
   std::optional<Spool> spool_;
   Judge judge_;
   std::deque<Copy> copies_;  // Oldest first.
+  ByteQueue copied_frames_;
   Tempo tempo_;
   bool has_news_ = false, has_pressing_news_ = false;
   Duration credit_wanted_until_{};
