@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "frames/trimming.hpp"
 #include "grid/cell_model.hpp"
 #include "replica/gather/feed.hpp"
 #include "replica/solve/area_frequencies.hpp"
@@ -53,6 +54,38 @@ TEST_F(SlotReadingsTest, EqualCopiesAreOneFrameByTwoPaths) {
   EXPECT_TRUE(seen().rivals.empty());
   EXPECT_EQ(readings_.revision(), 1);
   EXPECT_LT(error_of(plain_station), 1e-6);
+}
+
+TEST_F(SlotReadingsTest, CopiesAreRivalsAsWholeFramesWouldBeHoweverTheyAreTrimmed) {
+  grid::Model wide = *model_;
+  wide.stations[plain_station].name += world::wide_suffix;
+  const world::RingStation device(wide, plain_station, {});
+  const frames::Decoder decoder(device.configuration, *model_, {});
+  const auto offer = [&](const Bytes& frame, NodeId via, std::uint8_t first_kept) {
+    frames::Trimmer trimmer(*device.configuration);
+    trimmer.keep(Bytes{first_kept, 0, 0, 0, 0});
+    Bytes buffer;
+    const wire::FrameRecord record =
+        trimmer.trim({device.configuration->station, slot, device.configuration->tag, 0, frame}, buffer);
+    readings_.add(plain_station, decoder, record, Fingerprinter(1, 2).of(record), via);
+  };
+  const auto offer_each_way = [&](const Bytes& frame, NodeId via) {
+    for (const std::uint8_t first_kept : {0x07, 0x17, 0}) offer(frame, via++, first_kept);
+  };
+  const Bytes frame = device.frame(slot, slot);
+  offer_each_way(frame, 7);
+  EXPECT_EQ(seen().stations[plain_station].also_via, 8);
+  EXPECT_TRUE(seen().rivals.empty());
+  EXPECT_LT(error_of(plain_station), 1e-6);
+
+  offer_each_way(device.frame(slot, slot + 9), 10);
+  EXPECT_EQ(seen().rivals.size(), 1U);
+
+  const ByteView body = c37118::body_of(frame);
+  Bytes spare_bent(body.begin(), body.end());
+  ++spare_bent[100];
+  offer_each_way(c37118::encode_frame(c37118::read_header(frame).value(), spare_bent), 13);
+  EXPECT_EQ(seen().rivals.size(), 2U);
 }
 
 TEST_F(SlotReadingsTest, ACopyUnderAnotherConfigurationIsARivalOnlyIfItReadsOtherwise) {

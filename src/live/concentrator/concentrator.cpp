@@ -115,6 +115,8 @@ class Concentrator final : public node::Node {
       feed_.on_wanted(now, from.id, decode<wire::FeedWanted>(message));
     } else if (from.role == Role::estimator && kind_of(message) == wire::FeedRecall::kind) {
       feed_.on_recall(from.id, decode<wire::FeedRecall>(message));
+    } else if (from.role == Role::estimator && kind_of(message) == wire::FeedPhasors::kind) {
+      feed_.on_phasors(from.id, decode<wire::FeedPhasors>(message));
     } else if (from.role == Role::estimator && kind_of(message) == wire::FeedStandIn::kind) {
       if (const site::NodeSpec* voter = site_->find_node(from.id); voter != nullptr && devices_)
         devices_->votes().set(from.id, voter->cell, decode<wire::FeedStandIn>(message));

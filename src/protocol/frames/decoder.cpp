@@ -1,12 +1,14 @@
 #include "frames/decoder.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <ranges>
 #include <utility>
 
 #include "c37118/data.hpp"
 #include "frames/signal_names.hpp"
+#include "frames/trimming.hpp"
 #include "grid/base_values.hpp"
 
 namespace meridian::frames {
@@ -137,31 +139,31 @@ Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotR
   }
 }
 
-Decoded Decoder::decode(const wire::FrameRecord& record, std::span<Complex> values_pu,
-                        std::span<BreakerReading> breakers) const {
+Decoded Decoder::decode_as(FrameShape shape, c37118::BlockLayout layout, const auto& place_of,
+                           const wire::FrameRecord& record, std::span<Complex> values_pu,
+                           std::span<BreakerReading> breakers) const {
   MERIDIAN_CHECK(values_pu.size() == channel_count_);
   prefetch();
   const std::span<const Source> breaker_sources =
       breakers.empty() ? std::span<const Source>{} : std::span(sources_).subspan(channel_count_);
 
-  const auto placement = place(shape_, record.frame, rate_);
+  const auto placement = place(shape, record.frame, rate_);
   for (const Source& source : breaker_sources) breakers[source.breaker] = BreakerReading::unknown;
   if (!placement || placement->slot != record.slot || record.station != station_) {
     std::ranges::fill(values_pu, no_phasor);
     return {Reason::undecodable_frame};
   }
 
-  const c37118::RawBlock block(layout_, c37118::body_of(record.frame));
-  for (std::size_t i = 0; i < channel_count_; ++i) {
-    const Source& source = sources_[i];
-    values_pu[i] =
-        source.index < 0 ? no_phasor : scaled(block.unscaled_phasor(source.index), source.to_per_unit);
-  }
-  for (const auto& [channel, source] : later_parts_)
-    values_pu[channel] += block.unscaled_phasor(source.index) * source.to_per_unit;
+  const c37118::RawBlock block(layout, c37118::body_of(record.frame));
+  const auto value_of = [&](const Source& source) __attribute__((always_inline)) {
+    const int at = source.index < 0 ? -1 : place_of(source.index);
+    return at < 0 ? no_phasor : scaled(block.unscaled_phasor(at), source.to_per_unit);
+  };
+  for (std::size_t i = 0; i < channel_count_; ++i) values_pu[i] = value_of(sources_[i]);
+  for (const auto& [channel, source] : later_parts_) values_pu[channel] += value_of(source);
   Decoded decoded{objection_to(block.status(), placement->time_quality), block.status(),
                   placement->time_quality, block.frequency_hz(), block.rocof_hz_s()};
-  if (!decoded.unusable && is_idle(block, layout_)) decoded.unusable = Reason::no_value;
+  if (!decoded.unusable && is_idle(block, layout)) decoded.unusable = Reason::no_value;
   if (!decoded.unusable && !placement->on_grid) decoded.unusable = Reason::stamp_off_grid;
   if (decoded.unusable) return decoded;
 
@@ -171,6 +173,37 @@ Decoded Decoder::decode(const wire::FrameRecord& record, std::span<Complex> valu
     breakers[source.breaker] = set == source.closed_when ? BreakerReading::closed : BreakerReading::open;
   }
   return decoded;
+}
+
+Decoded Decoder::decode(const wire::FrameRecord& record, std::span<Complex> values_pu,
+                        std::span<BreakerReading> breakers) const {
+  return decode_as(shape_, layout_, std::identity{}, record, values_pu, breakers);
+}
+
+Decoded Decoder::decode_fed(const wire::FrameRecord& record, std::span<Complex> values_pu,
+                            std::span<BreakerReading> breakers) const {
+  if (!is_trimmed(record, shape_.bytes)) return decode(record, values_pu, breakers);
+  const TrimmedLayout layout(record, shape_, layout_);
+  const auto place_of = [&](int phasor) { return layout.place_of(phasor); };
+  return decode_as(layout.shape, layout.block, place_of, record, values_pu, breakers);
+}
+
+void Decoder::for_each_phasor_used(const auto& visit) const {
+  for (const Source& source : std::span(sources_).first(channel_count_)) {
+    if (source.index >= 0) visit(source.index);
+  }
+  for (const auto& [channel, source] : later_parts_) visit(source.index);
+}
+
+bool Decoder::has_enough(const wire::FrameRecord& trimmed) const {
+  const TrimmedLayout layout(trimmed, shape_, layout_);
+  bool has_all = true;
+  for_each_phasor_used([&](int phasor) { has_all &= layout.place_of(phasor) >= 0; });
+  return has_all;
+}
+
+void Decoder::add_phasors_used(Bytes& phasor_set) const {
+  for_each_phasor_used([&](int phasor) { add_phasor(phasor_set, phasor); });
 }
 
 void Decoder::leave_out_repeats(ByteView frame, ByteView predecessor, const grid::Model& model,

@@ -38,13 +38,23 @@ class Decoder {
   Decoded decode(const wire::FrameRecord& record, std::span<Complex> values_pu,
                  std::span<estimation::BreakerReading> breakers = {}) const;
 
+  // The same for a record from a concentrator's feed, which may be trimmed: see trimming.hpp.
+  Decoded decode_fed(const wire::FrameRecord& record, std::span<Complex> values_pu,
+                     std::span<estimation::BreakerReading> breakers = {}) const;
+  // Whether a trimmed record has every phasor that the channels use, and so reads as the whole frame does.
+  [[nodiscard]] bool has_enough(const wire::FrameRecord& trimmed) const;
+  void add_phasors_used(Bytes& phasor_set) const;
+
   // Takes out of `readings` each of the station's channels with a phasor that isn't shown to be new: see
   // predecessor.hpp. `frame` is one that decode() found usable. `predecessor` is empty if there is none.
   void leave_out_repeats(ByteView frame, ByteView predecessor, const grid::Model& model,
                          estimation::Readings& readings) const;
 
   // Starts to fetch what decode() will read, apart from the decoder itself.
-  void prefetch() const { prefetch_bytes(sources_.data(), sources_.size() * sizeof(Source)); }
+  void prefetch() const {
+    prefetch_bytes(sources_.data(), sources_.size() * sizeof(Source));
+    if (!later_parts_.empty()) prefetch_bytes(later_parts_.data(), std::span(later_parts_).size_bytes());
+  }
 
   [[nodiscard]] const StationConfiguration& configuration() const { return *configuration_; }
   [[nodiscard]] FrameShape shape() const { return shape_; }
@@ -68,7 +78,13 @@ class Decoder {
     bool closed_when : 1 = true;
   };
 
-  // A decoder is cold in the cache at every frame, so decode() reads only these members and one array.
+  // `place_of` gives a phasor's place in a block of that layout, or -1.
+  Decoded decode_as(FrameShape shape, c37118::BlockLayout layout, const auto& place_of,
+                    const wire::FrameRecord& record, std::span<Complex> values_pu,
+                    std::span<estimation::BreakerReading> breakers) const;
+  void for_each_phasor_used(const auto& visit) const;
+
+  // A decoder is cold in the cache at every frame, so decode() reads only these members and their arrays.
   FrameShape shape_;
   c37118::BlockLayout layout_;
   StationId station_;

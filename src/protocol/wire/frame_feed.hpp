@@ -35,6 +35,19 @@ constexpr int feed_mac_copies_max = 32;
 // A replica must remember this many of a station's latest configurations from each link.
 constexpr std::size_t feed_configurations_kept = 4;
 
+// Recent slots whose frames a replica would drop unread, as others have settled them.
+struct SettledSlots {
+  static constexpr Slot span = 64;
+  Slot from = 0;
+  std::uint64_t bits = 0;  // Bit i: the slot from + i.
+  MERIDIAN_FIELDS(from, bits)
+
+  [[nodiscard]] bool includes(Slot slot) const {
+    return slot >= from && slot - span < from && (bits >> (slot - from) & 1) != 0;
+  }
+  bool operator==(const SettledSlots&) const = default;
+};
+
 // Estimator to concentrator, when the link comes up and on every change. Until then it gets no frames. It is
 // repeated about every 160 ms while the estimator hears the concentrator, which so learns when it is cut off.
 struct FeedWanted {
@@ -49,7 +62,8 @@ struct FeedWanted {
   bool resend = true;  // The recent frames of newly wanted slots.
   // Bits as in `turns`. It only keeps those slots' frames, so they need no batch before the slot is complete.
   std::uint8_t unhurried = 0;
-  MERIDIAN_FIELDS(turns, pressure, batch_gap, resend, unhurried)
+  SettledSlots settled{};  // These aren't resent.
+  MERIDIAN_FIELDS(turns, pressure, batch_gap, resend, unhurried, settled)
 
   [[nodiscard]] Shed shed() const { return {static_cast<std::uint8_t>(turns >> feed_turns)}; }
   [[nodiscard]] bool has_turn(Slot slot) const { return (turns >> slot % feed_turns & 1) != 0; }

@@ -3,6 +3,7 @@
 import time
 from collections import Counter
 
+from harness import wait_for
 from lab import let_pass, promise, rows_of
 
 
@@ -24,3 +25,11 @@ def test_replay_confirms_estimates_whose_frames_were_saved_through_another_conce
     outcomes = Counter(row["outcome"] for row in rows_of(site.query("replay", start, end)))
     promise(outcomes["differs"] == 0, outcomes)
     assert outcomes["confirmed"] >= 10, outcomes
+
+
+def test_replay_of_whole_frames_confirms_estimates_made_from_trimmed_ones(lab):
+    site = lab.simulated("--three-phase").begin()
+    span = let_pass(2)
+    wait_for(lambda: site.query("replay", *span).returncode == 0, "the estimates to be confirmed", 30)
+    outcomes = {row["outcome"] for row in rows_of(site.query("replay", *span))}
+    promise(outcomes == {"confirmed"}, f"replay says {outcomes}")

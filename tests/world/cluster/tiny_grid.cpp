@@ -52,6 +52,8 @@ RingStation::RingStation(const grid::Model& model, grid::StationIndex station, S
   c37118::Pmu pmu{.name = spec.name, .id = spec.id};
   for (const grid::Channel& channel : channels_)
     pmu.phasors.push_back({channel.name, channel.kind == grid::ChannelKind::current});
+  for (std::size_t i = 0; i < spare_phasors && spec.name.ends_with(wide_suffix); ++i)
+    pmu.phasors.push_back({fmt::format("SPARE {}", i)});
   configuration = frames::parse_configuration(
       spec.id,
       c37118::encode_configuration(
@@ -65,6 +67,8 @@ Bytes RingStation::frame(Slot stamp, Slot values, std::uint16_t status, Duration
     data.phasors.push_back(
         is_open ? 0 : true_reading(model_, channel, values) * base_value_of(model_.network, channel));
   }
+  if (!data.phasors.empty())
+    data.phasors.resize(configuration->pmu().phasors.size(), Complex(data.phasors.front()));
   Bytes frame;
   const c37118::Configuration& parsed = configuration->parsed;
   c37118::encode_data(frame, parsed, c37118::stamp_of(rate_.time_of(stamp) + off_grid, parsed.time_base),

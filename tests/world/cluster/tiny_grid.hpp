@@ -12,6 +12,10 @@ grid::Model make_ring(int buses);
 // Every slot's angles differ from its neighbours', so an estimate shows whose frames it was built from.
 Complex true_voltage(grid::BusIndex bus, Slot slot);
 
+// A station whose name ends so sends this many more copies of its first phasor: SPARE 0, SPARE 1 and so on.
+constexpr const char* wide_suffix = " wide";
+constexpr std::size_t spare_phasors = 30;
+
 // Makes one station's frames, with exact readings. The model must outlive it.
 class RingStation {
  public:

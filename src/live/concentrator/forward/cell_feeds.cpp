@@ -70,6 +70,11 @@ void CellFeeds::on_recall(NodeId estimator, wire::FeedRecall recall) {
     found->second->on_recall(estimator, recall);
 }
 
+void CellFeeds::on_phasors(NodeId estimator, const wire::FeedPhasors& phasors) {
+  if (const auto found = by_estimator_.find(estimator); found != by_estimator_.end())
+    found->second->on_phasors(phasors);
+}
+
 void CellFeeds::announce(const frames::ConfigurationPtr& configuration) {
   latest_configurations_[configuration->station] = configuration;
   for (Feed* feed : feeds_of(configuration->station)) feed->announce(configuration);

@@ -16,6 +16,7 @@ class CellFeeds {
   void on_link_down(NodeId estimator);
   void on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted);
   void on_recall(NodeId estimator, wire::FeedRecall recall);
+  void on_phasors(NodeId estimator, const wire::FeedPhasors& phasors);
 
   void announce(const frames::ConfigurationPtr& configuration);
   void forget(StationId station);

@@ -61,7 +61,8 @@ void Feed::add_recent(Instant now, Replica& replica, const wire::FeedWanted& bef
   const Slot newest = rate_.at_or_after(now + wire::feed_early_max);
   for (Slot slot = rate_.at_or_after(now - resend_span_); slot <= newest; ++slot) {
     const RecentSlot& recent = recent_[slot % recent_.size()];
-    if (recent.slot == slot && replica.wanted.wants(slot) && !before.wants(slot))
+    if (recent.slot == slot && replica.wanted.wants(slot) && !before.wants(slot) &&
+        !replica.wanted.settled.includes(slot))
       owe(replica.live, recent, 0);
   }
 }
@@ -75,6 +76,23 @@ void Feed::on_recall(NodeId estimator, wire::FeedRecall recall) {
   wanted_through = std::max(wanted_through, recall.slot);
   const RecentSlot& recent = recent_[recall.slot % recent_.size()];
   if (recent.slot == recall.slot) owe(found->second.late, recent, 0);
+}
+
+void Feed::on_phasors(const wire::FeedPhasors& phasors) {
+  for (const wire::FeedPhasors::Use& use : phasors.uses) {
+    const auto known = configurations_.find(use.station);
+    if (known == configurations_.end()) continue;
+    const auto found = std::ranges::find(known->second, use.config, &frames::StationConfiguration::tag);
+    if (found == known->second.end()) continue;
+    frames::Trimmer& trimmer = trimmers_.try_emplace(use.config, **found).first.value();
+    if (trimmer.station() == use.station) trimmer.keep(use.phasors);
+  }
+}
+
+void Feed::forget(StationId station) {
+  const auto known = configurations_.extract(station);
+  if (!known) return;
+  for (const frames::ConfigurationPtr& configuration : known.mapped()) trimmers_.erase(configuration->tag);
 }
 
 void Feed::owe(Tails& tails, const RecentSlot& recent, std::size_t offset) {
@@ -109,7 +127,9 @@ void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
     recent.first_run = ++run_;
   }
   if (recent.last_run != run_) begin_run(now, recent, on_time);
-  wire::pack_record(record, wire::Tags::kept, recent.place, recent.records);
+  const auto trimmer = trimmers_.empty() ? trimmers_.end() : trimmers_.find(record.config);
+  wire::pack_record(trimmer == trimmers_.end() ? record : trimmer->second.trim(record, trimmed_),
+                    wire::Tags::kept, recent.place, recent.records);
   prefetch_room(recent.records);
 }
 
@@ -141,7 +161,10 @@ void Feed::begin_run(Instant now, RecentSlot& recent, bool on_time) {
 void Feed::announce(const frames::ConfigurationPtr& configuration) {
   std::vector<frames::ConfigurationPtr>& known = configurations_[configuration->station];
   if (std::ranges::count(known, configuration->tag, &frames::StationConfiguration::tag) > 0) return;
-  if (known.size() == wire::feed_configurations_kept) known.erase(known.begin());
+  if (known.size() == wire::feed_configurations_kept) {
+    trimmers_.erase(known.front()->tag);
+    known.erase(known.begin());
+  }
   known.push_back(configuration);
   for (const auto& [estimator, replica] : replicas_) {
     host_.send(peer_of(estimator), wire::FeedConfiguration{configuration->station, configuration->frame});

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <map>
 
-#include "frames/station_configuration.hpp"
+#include "frames/trimming.hpp"
 #include "node/node.hpp"
+#include "wire/feed_phasors.hpp"
 #include "wire/frame_feed.hpp"
 
 namespace meridian::concentrator {
@@ -25,10 +28,11 @@ class Feed {
   void on_link_down(NodeId estimator) { replicas_.erase(estimator); }
   void on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted);
   void on_recall(NodeId estimator, wire::FeedRecall recall);
+  void on_phasors(const wire::FeedPhasors& phasors);
 
   // Before a station's frames, and again whenever their configuration is another than the last.
   void announce(const frames::ConfigurationPtr& configuration);
-  void forget(StationId station) { configurations_.erase(station); }
+  void forget(StationId station);
   // `on_time`: it may have come by t + W.
   void add(Instant now, const wire::FrameRecord& record, bool on_time);
   void set_stations(std::vector<wire::FeedStation> stations);
@@ -84,6 +88,7 @@ class Feed {
   Duration prompt_cutoff_;  // After a slot's time.
   // What every replica has been sent of each station, oldest first.
   std::map<StationId, std::vector<frames::ConfigurationPtr>> configurations_;
+  tsl::robin_map<wire::ConfigTag, frames::Trimmer> trimmers_;  // For some of those.
   std::map<NodeId, Replica> replicas_;
   std::vector<RecentSlot> recent_;  // As far back as frames can make corrections.
   wire::FeedStations stations_;
@@ -91,7 +96,7 @@ class Feed {
   wire::Pressure pressure_ = wire::Pressure::calm;
   // It rises whenever what a replica wants or is owed changes. Only a run's first frame need look at that.
   std::uint64_t run_ = 1;
-  Bytes records_, message_;  // Reused.
+  Bytes records_, message_, trimmed_;  // Reused.
 };
 
 }  // namespace meridian::concentrator

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "frames/trimming.hpp"
+
 namespace meridian::estimator {
 namespace {
 
@@ -57,7 +59,10 @@ void Feed::on_configuration(const wire::FeedConfiguration& message, const grid::
     const auto same = std::ranges::find_if(known, [&](const Configuration& old) {
       return std::ranges::equal(old.parsed->frame, message.frame);
     });
-    if (same != known.end()) return void(std::rotate(known.begin(), same, same + 1));
+    if (same != known.end()) {
+      to_tell_.try_emplace(message.station);  // The concentrator may have started again.
+      return void(std::rotate(known.begin(), same, same + 1));
+    }
   }
   frames::ConfigurationPtr parsed = frames::parse_configuration(message.station, message.frame);
   std::vector<Configuration>& known = configurations_[message.station];
@@ -108,11 +113,8 @@ Feed::Table& Feed::table_for(const grid::Model& model) {
   return *tables_.insert(tables_.begin(), {model.wiring, std::vector<std::uint16_t>(model.by_id.size())});
 }
 
-const Route* Feed::make_route(Table& table, Configuration& configuration, const grid::Model& model) {
+const DecoderPtr& Feed::decoder_for(Configuration& configuration, const grid::Model& model) {
   const frames::StationConfiguration& parsed = *configuration.parsed;
-  const grid::StationIndex station = model.find_station(parsed.station);
-  if (station < 0 || !is_listed_by(model.stations[station])) return nullptr;
-
   auto& decoders = configuration.decoders;
   auto decoder = std::ranges::find(decoders, model.wiring, &std::pair<Digest, DecoderPtr>::first);
   if (decoder == decoders.end()) {
@@ -120,15 +122,54 @@ const Route* Feed::make_route(Table& table, Configuration& configuration, const 
     decoder = decoders.emplace(decoders.end(), model.wiring,
                                std::make_shared<const frames::Decoder>(configuration.parsed, model, rate_));
     work_.spend(decoder_cost + static_cast<double>(parsed.frame.size()) / decoder_bytes_per_record);
+    to_tell_.try_emplace(parsed.station);
   }
+  return decoder->second;
+}
+
+const Route* Feed::make_route(Table& table, Configuration& configuration, const grid::Model& model) {
+  const frames::StationConfiguration& parsed = *configuration.parsed;
+  const grid::StationIndex station = model.find_station(parsed.station);
+  if (station < 0 || !is_listed_by(model.stations[station])) return nullptr;
+
+  const DecoderPtr& decoder = decoder_for(configuration, model);
   Route* route = table.find(parsed.station);
   if (!route) {
     route = &table.routes.emplace_back();
     table.place_by_id[parsed.station] = static_cast<std::uint16_t>(table.routes.size());
   }
-  *route = {parsed.tag, Reader(ByteView(parsed.hash).subspan(8)).read<std::uint64_t>(), decoder->second,
-            station, model.stations[station].signing};
+  *route = {parsed.tag,
+            Reader(ByteView(parsed.hash).subspan(8)).read<std::uint64_t>(),
+            decoder,
+            station,
+            model.stations[station].signing,
+            parsed.shape.bytes};
   return route;
+}
+
+wire::FeedPhasors Feed::tell_phasors(std::span<const site::ModelVersion> models, int count) {
+  wire::FeedPhasors told;
+  for (; count > 0 && !to_tell_.empty(); --count) {
+    const auto [id, has_lacked] = *to_tell_.begin();
+    if (const auto known = configurations_.find(id); known != configurations_.end()) {
+      for (Configuration& configuration : known->second) {
+        const std::size_t phasors = configuration.parsed->pmu().phasors.size();
+        frames::PhasorSet used = frames::no_phasors_of(phasors);
+        for (const site::ModelVersion& version : models) {
+          const grid::StationIndex station = version.model->find_station(id);
+          if (station >= 0) decoder_for(configuration, *version.model)->add_phasors_used(used);
+        }
+        // A former model may come back, and then needs no new decoder.
+        for (const auto& [wiring, decoder] : configuration.decoders) decoder->add_phasors_used(used);
+        // Once it has been told of fewer, it must hear that all are needed too.
+        configuration.has_spare_phasors |= has_lacked || frames::count_phasors(used) < phasors;
+        if (configuration.has_spare_phasors)
+          told.uses.push_back({id, configuration.parsed->tag, std::move(used)});
+      }
+    }
+    to_tell_.erase(id);
+  }
+  return told;
 }
 
 void Feed::charge(double records, Duration steady) {

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <unordered_map>
 
 #include "replica/gather/allowance.hpp"
 #include "replica/gather/slot_readings.hpp"
+#include "site/timetable.hpp"
+#include "wire/feed_phasors.hpp"
 #include "wire/frame_feed.hpp"
 
 namespace meridian::estimator {
@@ -18,6 +21,7 @@ struct Route {
   DecoderPtr decoder;
   grid::StationIndex station = 0;
   grid::Signing signing{};
+  std::uint16_t whole_bytes = 0;  // Of its data frames.
 };
 
 // What one concentrator has told this replica, apart from frames. Nothing here is believed for any other
@@ -42,6 +46,12 @@ class Feed {
                            const auto& take);
   // Makes up to `count` routes for a model that will soon be needed. False once all are made.
   bool make_routes(const grid::ModelPtr& model, int count);
+
+  // A frame of this station was trimmed of a phasor that is needed.
+  void note_lack(StationId station) { to_tell_[station] = true; }
+  [[nodiscard]] bool has_phasors_to_tell() const { return !to_tell_.empty(); }
+  // What these models use, for up to `count` of the stations that the concentrator is yet to be told of.
+  wire::FeedPhasors tell_phasors(std::span<const site::ModelVersion> models, int count);
 
   [[nodiscard]] bool is_listed_by(const grid::Station& station) const;
   [[nodiscard]] bool is_complete(Slot slot) const {
@@ -83,6 +93,7 @@ class Feed {
   struct Configuration {
     frames::ConfigurationPtr parsed;
     std::vector<std::pair<Digest, DecoderPtr>> decoders;  // By Model::wiring, oldest first.
+    bool has_spare_phasors = false;                       // Or has had, under some model.
   };
 
   // For one wiring: each station's route under the configuration that it last used.
@@ -99,6 +110,7 @@ class Feed {
   };
 
   Table& table_for(const grid::Model& model);
+  const DecoderPtr& decoder_for(Configuration& configuration, const grid::Model& model);
   const Route* make_route(Table& table, Configuration& configuration, const grid::Model& model);
 
   std::string name_;
@@ -112,6 +124,7 @@ class Feed {
   mutable std::optional<Digest> listed_for_;  // The wiring.
   std::vector<wire::FeedStation> troubled_;
   std::unordered_map<StationId, std::vector<Configuration>> configurations_;  // Newest first.
+  std::map<StationId, bool> to_tell_;  // True: even if every phasor is used.
   std::size_t unlisted_bytes_ = 0;
   Allowance work_{2s};         // It outlasts the link.
   std::vector<Table> tables_;  // Newest first.

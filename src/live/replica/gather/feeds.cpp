@@ -28,6 +28,8 @@ constexpr int wanted_repeat_ticks = wanted_repeat / agreement::heartbeat_interva
 constexpr Duration batch_cost = 20us;
 // Each takes some microseconds. All are made within a second.
 constexpr int routes_per_tick = 200;
+constexpr int stations_told_per_tick = 16;  // Of each feed. Their decoders are nearly always made already.
+constexpr Duration phasors_lead = 90s;      // Longer than a replica ever gets ready for a model.
 
 node::Peer peer_of(NodeId concentrator) { return {Role::concentrator, concentrator}; }
 
@@ -99,7 +101,8 @@ bool Feeds::is_wanted(Slot slot) const {
   return wanted_.wants(slot) || watch_.since(last_wanted_at_[slot % wire::feed_turns]) < round_trip_max;
 }
 
-void Feeds::set_wanted(std::uint8_t turns, std::uint8_t unhurried, wire::Shed shed, wire::Pressure pressure) {
+void Feeds::set_wanted(std::uint8_t turns, std::uint8_t unhurried, wire::Shed shed, wire::Pressure pressure,
+                       const std::function<wire::SettledSlots()>& settled) {
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
     if (wanted_.has_turn(turn)) last_wanted_at_[turn] = watch_.steady();
   }
@@ -114,7 +117,9 @@ void Feeds::set_wanted(std::uint8_t turns, std::uint8_t unhurried, wire::Shed sh
   wanted_ = wanted;
   if (!is_urgent) return;
   told_all_at_ = watch_.steady();
-  for (const auto& [id, feed] : feeds_) host_.send(peer_of(id), wanted_);
+  wire::FeedWanted told = wanted;
+  told.settled = settled();
+  for (const auto& [id, feed] : feeds_) host_.send(peer_of(id), told);
 }
 
 Duration Feeds::silence_max(const Feed& feed) const {
@@ -330,6 +335,19 @@ void Feeds::arrange_cover() {
   for (const auto& [id, stand_in] : failover_.take_changes(may_tell)) host_.send(peer_of(id), stand_in);
 }
 
+// Corrections still need the models of late frames. A model that is further off is told of when its decoders
+// are made.
+void Feeds::tell_phasors() {
+  const SlotRate rate = site_->settings.rate;
+  const auto models = site_->models.between(present_ - rate.slots_in(wire::feed_late_max),
+                                            present_ + rate.slots_in(phasors_lead));
+  for (auto& [id, feed] : feeds_) {
+    if (!feed.has_phasors_to_tell() || !feed.linked()) continue;
+    const wire::FeedPhasors told = feed.tell_phasors(models, stations_told_per_tick);
+    if (!told.uses.empty()) host_.send(peer_of(id), told);
+  }
+}
+
 void Feeds::on_tick(Slot present) {
   if (site_->ready_model_at(std::exchange(present_, present)) != site_->ready_model_at(present))
     failover_.set_site(*site_, present);
@@ -337,6 +355,7 @@ void Feeds::on_tick(Slot present) {
   measure_lag();
   judge_the_time();
   arrange_cover();
+  tell_phasors();
   // A share at each tick, as hundreds at once would hold up a slot.
   repeat_phase_ = (repeat_phase_ + 1) % wanted_repeat_ticks;
   if (watch_.since(told_all_at_) < wanted_repeat) return;

@@ -27,8 +27,10 @@ class Feeds {
 
   // Null for a concentrator that is banned or unknown.
   Feed* find(NodeId concentrator);
-  // Bit i: the slots with slot % feed_turns == i. Both sets are as in wire::FeedWanted.
-  void set_wanted(std::uint8_t turns, std::uint8_t unhurried, wire::Shed shed, wire::Pressure pressure);
+  // Bit i: the slots with slot % feed_turns == i. Both sets are as in wire::FeedWanted. `settled` is asked
+  // only if the concentrators are told at once.
+  void set_wanted(std::uint8_t turns, std::uint8_t unhurried, wire::Shed shed, wire::Pressure pressure,
+                  const std::function<wire::SettledSlots()>& settled);
   // Or was until lately. A concentrator that hasn't yet heard otherwise counts what it sends as delivered, so
   // that must be kept in case the turn comes back.
   [[nodiscard]] bool is_wanted(Slot slot) const;
@@ -74,6 +76,7 @@ class Feeds {
   void measure_lag();
   void judge_the_time();
   void arrange_cover();
+  void tell_phasors();
   void forget_cover(NodeId concentrator);
 
   node::Host& host_;

@@ -7,6 +7,7 @@
 #include "base/time_limits.hpp"
 #include "base/trace.hpp"
 #include "frames/predecessor.hpp"
+#include "frames/trimming.hpp"
 #include "replica/gather/odd_path.hpp"
 
 namespace meridian::estimator {
@@ -146,15 +147,27 @@ OpenSlot& Intake::open(Slot slot) {
   return entry->second = {++openings_, setting->model, setting};
 }
 
+// For a slot that isn't open: whether it never will be.
+bool Intake::is_settled(Slot slot) const {
+  return slot <= site_->settings.rate.at_or_before(member_.now() - site_->settings.deadline) ||
+         member_.voter().is_proposed({slot, 1});
+}
+
+wire::SettledSlots Intake::settled_slots() const {
+  const Slot present = member_.slot_at(0s);
+  wire::SettledSlots settled{.from = present - wire::SettledSlots::span + 1};
+  for (Slot slot = settled.from; slot <= present; ++slot) {
+    if (!slots_.contains(slot) && is_settled(slot)) settled.bits |= std::uint64_t{1} << (slot - settled.from);
+  }
+  return settled;
+}
+
 // A frame's stamp opens a slot only near our own time, and only one that we asked for.
 OpenSlot* Intake::slot_for_frame(Slot slot) {
   if (const auto found = slots_.find(slot); found != slots_.end()) return &found->second;
-  const SlotRate rate = site_->settings.rate;
-  const bool current = slot >= first_slot() &&
-                       slot > rate.at_or_before(member_.now() - site_->settings.deadline) &&
-                       slot <= rate.nearest(member_.now() + wire::feed_early_max);
-  return current && feeds_.is_wanted(slot) && !member_.given_up().includes(slot) &&
-                 !member_.voter().is_proposed({slot, 1})
+  const bool current =
+      slot >= first_slot() && slot <= site_->settings.rate.nearest(member_.now() + wire::feed_early_max);
+  return current && !is_settled(slot) && feeds_.is_wanted(slot) && !member_.given_up().includes(slot)
              ? &open(slot)
              : nullptr;
 }
@@ -257,9 +270,14 @@ void Intake::take_run(NodeId via, Feed& feed, OpenSlot& open) {
   feed.for_each_prefetched(run_, readings, [&](wire::FrameRecord record) {
     const Route* route = feed.route(record.station, record.config, open.model);
     if (route && route->signing == grid::Signing::none) {
-      record.proof = {};
-      readings.add(route->station, *route->decoder, record, fingerprinter_.of(record, route->more_of_hash),
-                   via);
+      const bool is_trimmed = frames::is_trimmed(record, route->whole_bytes);
+      if (!is_trimmed) record.proof = {};
+      const std::uint64_t fingerprint = fingerprinter_.of(record, route->more_of_hash);
+      if (is_trimmed && !readings.holds(route->station, fingerprint) && !route->decoder->has_enough(record)) {
+        feed.note_lack(record.station);
+        return readings.explain_absence(route->station, Reason::unknown_configuration);
+      }
+      readings.add(route->station, *route->decoder, record, fingerprint, via);
     } else if (route) {
       take_signed(via, *route, record, open);
     } else if (const grid::StationIndex station = open.model->find_station(record.station);

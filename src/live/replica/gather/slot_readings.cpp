@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "frames/trimming.hpp"
 #include "wire/frame_feed.hpp"
 
 namespace meridian::estimator {
@@ -11,8 +12,13 @@ using estimation::Reason;
 
 namespace {
 
-std::uint16_t checksum_of(const wire::FrameRecord& record) {
-  return record.frame.size() < 2 ? 0 : Reader(record.frame.last(2)).read<std::uint16_t>();
+std::uint16_t checksum_of(const wire::FrameRecord& record, const frames::Decoder& decoder) {
+  return frames::whole_checksum(record, decoder.shape().bytes);
+}
+
+bool are_same(double one, double other) { return one == other || (std::isnan(one) && std::isnan(other)); }
+bool are_same_phasor(Complex one, Complex other) {
+  return are_same(one.real(), other.real()) && are_same(one.imag(), other.imag());
 }
 
 // A decoder writes only its own station's places, so the rest needn't be copied or cleared.
@@ -109,14 +115,11 @@ void SlotReadings::add(grid::StationIndex station, const frames::Decoder& decode
 bool SlotReadings::merge_into_main(grid::StationIndex station, const frames::Decoder& decoder,
                                    const wire::FrameRecord& record) {
   const Copies& spec = copies_[station];
-  if (checksum_of(record) != spec.checksum) return false;
+  if (checksum_of(record, decoder) != spec.checksum) return false;
   const estimation::Readings& main = input_->readings;
   std::vector<Complex> values_pu(spec.channel_count);
   const std::span breakers = scratch_breakers(model());
-  const frames::Decoded decoded = decoder.decode(record, values_pu, breakers);
-  const auto are_same = [](double one, double other) {
-    return one == other || (std::isnan(one) && std::isnan(other));
-  };
+  const frames::Decoded decoded = decoder.decode_fed(record, values_pu, breakers);
   const StationFrequency& frequency = input_->frequencies[station];
   const c37118::Pmu& pmu = decoder.configuration().pmu();
   double rounding = 0;
@@ -128,12 +131,11 @@ bool SlotReadings::merge_into_main(grid::StationIndex station, const frames::Dec
                           [&](grid::BreakerIndex i) { return breakers[i] == main.breakers[i]; }) &&
       (decoded.unusable || (are_same(static_cast<float>(decoded.frequency_hz), frequency.hz) &&
                             are_same(static_cast<float>(decoded.rocof_hz_s), frequency.hz_per_s))) &&
-      std::ranges::equal(
-          values_pu, std::span(main.values_pu).subspan(spec.first_channel, spec.channel_count),
-          [&](Complex one, Complex other) {
-            return (are_same(one.real(), other.real()) && are_same(one.imag(), other.imag())) ||
-                   std::abs(one - other) < rounding * std::abs(one);
-          });
+      std::ranges::equal(values_pu, std::span(main.values_pu).subspan(spec.first_channel, spec.channel_count),
+                         [&](Complex one, Complex other) {
+                           return are_same_phasor(one, other) ||
+                                  std::abs(one - other) < rounding * std::abs(one);
+                         });
   // The finer scale counts, whichever copy came first. Only once, or a run of copies could walk the values.
   if (agrees && rounding > 0 && decoder.is_of_cfg3() && !std::exchange(copies_[station].is_of_cfg3, true))
     std::ranges::copy(values_pu, writable().readings.values_pu.begin() + spec.first_channel);
@@ -158,9 +160,9 @@ void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Deco
                                   const wire::FrameRecord& record, NodeId via) {
   SlotInput& input = writable();
   Copies& spec = copies_[station];
-  spec.checksum = checksum_of(record);
+  spec.checksum = checksum_of(record, decoder);
   spec.is_of_cfg3 = decoder.is_of_cfg3();
-  const frames::Decoded decoded = decoder.decode(
+  const frames::Decoded decoded = decoder.decode_fed(
       record, std::span(input.readings.values_pu).subspan(spec.first_channel, spec.channel_count),
       input.readings.breakers);
   input.readings.stations[station] = {decoded.unusable, via, 0, decoder.sends_integers(),
@@ -198,12 +200,15 @@ void SlotReadings::add_rival(grid::StationIndex station, const frames::Decoder& 
   estimation::Readings& readings = writable().readings;
   estimation::RivalCopy rival{station, via, std::vector<Complex>(copies.channel_count)};
   const std::span breakers = scratch_breakers(model());
-  const bool usable = !decoder.decode(record, rival.values_pu, breakers).unusable;
+  const bool usable = !decoder.decode_fed(record, rival.values_pu, breakers).unusable;
 
-  if (usable && !has_usable_frame(station)) {
+  std::uint16_t checksum = checksum_of(record, decoder);
+  const bool takes_over = usable && !has_usable_frame(station);
+  if (takes_over) {
     // A spoiled copy that came first must not hide a sound one: they change places.
     rival.via = readings.stations[station].via;
     std::swap(fingerprint, copies.fingerprint);
+    checksum = copies.checksum;
     decode_as_main(station, decoder, record, via);
     std::ranges::fill(rival.values_pu, Complex{no_value, no_value});
   } else if (usable) {
@@ -214,8 +219,15 @@ void SlotReadings::add_rival(grid::StationIndex station, const frames::Decoder& 
   } else {
     std::ranges::fill(rival.values_pu, Complex{no_value, no_value});
   }
+  // Two paths may have trimmed one frame differently, and the archive has it once.
+  for (std::int32_t at = copies.last_rival; at >= 0 && !takes_over; at = rivals_[at].previous) {
+    const estimation::RivalCopy& known = readings.rivals[at];
+    if (rivals_[at].checksum == checksum && known.breakers == rival.breakers &&
+        std::ranges::equal(known.values_pu, rival.values_pu, are_same_phasor))
+      return;
+  }
   readings.rivals.push_back(std::move(rival));
-  rivals_.push_back({fingerprint, copies.last_rival});
+  rivals_.push_back({fingerprint, copies.last_rival, checksum});
   copies.last_rival = static_cast<std::int32_t>(rivals_.size() - 1);
   ++revision_;
 }

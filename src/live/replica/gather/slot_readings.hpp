@@ -28,6 +28,7 @@ class SlotReadings {
 
   // The decoder must be for this model. The caller has verified a signed station's frame; the first such
   // frame stands. An unsigned station's differing frames become rivals. `via` is 0 if paths don't count.
+  // A trimmed record must have enough for the decoder.
   // Given a `predecessor`, only what differs from that is used. An empty one stands for a gap.
   void add(grid::StationIndex station, const frames::Decoder& decoder, const wire::FrameRecord& record,
            std::uint64_t fingerprint, NodeId via, std::optional<ByteView> predecessor = {});
@@ -86,6 +87,7 @@ class SlotReadings {
   struct Rival {  // In step with Readings::rivals.
     std::uint64_t fingerprint;
     std::int32_t previous;
+    std::uint16_t checksum;
   };
 
   SlotInput& writable();

@@ -28,7 +28,7 @@ constexpr Duration solve_memory = 1s;
 // is cheap. The size counts too, as head starts hide a solve's length. See journal/waiting-twin.md.
 constexpr std::size_t eager_buses_max = 900;
 constexpr Duration eager_solve_max = 8ms;
-// To stand in from third place or later has the concentrators send several slots, and a slot read and solved,
+// To stand in from third place or later has the concentrators send a slot again, and that read and solved,
 // just when the cell is short of time. After doing that for nothing, a replica puts it off to the last
 // moment for this long.
 constexpr Duration standing_in_rest = 2s;
@@ -307,7 +307,8 @@ void FirstVersions::plan() {
     return turns;
   };
   const std::uint8_t turns = turns_of(wanted_until_);
-  feeds_.set_wanted(turns, turns & ~turns_of(hurried_until_), member_.given_up().shed(), member_.pressure());
+  feeds_.set_wanted(turns, turns & ~turns_of(hurried_until_), member_.given_up().shed(), member_.pressure(),
+                    [this] { return intake_.settled_slots(); });
   advance();
 }
 
