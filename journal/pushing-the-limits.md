@@ -39,10 +39,10 @@ The stations send 660 Mbit/s on each path. Three copies and two readers need fiv
 
 ## What stands in the way
 
-None of these is built.
+[Wide frames](wide-frames.md) has what was then built, and corrects the count above: each reader needs both paths, and in calm a store gets each frame only once.
 
-- An estimator needs 8 bytes of a channel's 48. A concentrator could cut an unsigned frame down to the phasors that the model uses, since it is trusted with such a frame's content anyway. That would take the estimators' bytes to those of narrow frames, but for the tenth that are signed.
-- The second path could offer a store only a frame's hash, and send the bytes on request.
-- Each of three stores seals the same window by itself. One could seal it and pass it on.
+Concentrators now trim unsigned frames to the phasors that the model uses. At 1,100 buses that took 41% off the estimators' bytes with plain devices, and 25% with a tenth of the stations signed. The stores' and the concentrators' processor time fell by about 5% at best. **The three-phase storm hasn't been run again at full size**, so it must be taken to skip still. These are left:
 
-The last two halve the stores' bytes and cut their sealing to a third, by our count.
+- Signed frames go whole, each with its predecessor, and are a third of what estimators take in.
+- Each of three stores seals the same window by itself, for 27% of its time. One could seal it and pass it on.
+- Stores that are late are sent frames by both paths, which adds up to 40% to their bytes just when they are short of time.
