@@ -5,6 +5,7 @@
 #include "grid/cim_sample.hpp"
 #include "grid/finder.hpp"
 #include "grid/generator.hpp"
+#include "grid/model_tables.hpp"
 #include "grid/samples.hpp"
 
 namespace meridian::grid {
@@ -55,6 +56,19 @@ TEST(Names, ANameNeverGivesAnotherBus) {
                 }));
     }
   }
+}
+
+TEST(Names, ATablesCellIsANameBeforeItIsASpreadsheetsNumber) {
+  Network network = testing::four_buses();
+  const std::string like_first = fmt::format("{}e0", network.buses[0].number);
+  const auto bus_read = [&] {
+    return parse_model(network, {"station\n1", "station,channel,kind,bus\n1,V,V," + like_first})
+        .channels[0]
+        .bus;
+  };
+  EXPECT_EQ(bus_read(), 0);
+  network.buses[2].name = like_first;
+  EXPECT_EQ(bus_read(), 2);
 }
 
 TEST(Names, NamesakesAreListedAndToldApartByVoltage) {

@@ -336,11 +336,11 @@ TEST_F(Estimators, TurnsGoToTheZoneThatHearsEveryConcentrator) {
 }
 
 TEST_F(Estimators, DISABLED_ACutBetweenTwoZonesCostsNoSkipWithOnePath) {
-  // Forty seeds can all miss it. The loop ends at the first that shows it.
-  for (std::uint64_t seed = 1; seed <= 400 && cluster_has_kept_its_promises(); ++seed) {
+  // About every second seed shows it, and the loop ends at the first. With solves of 24 ms, one in 250 does.
+  for (std::uint64_t seed = 1; seed <= 40 && cluster_has_kept_its_promises(); ++seed) {
     start({.wait = 80ms,
            .between_zones = 8ms,
-           .solve_time = 24ms,
+           .solve_time = 36ms,
            .stations = 6,
            .paths = 1,
            .concentrators = 6},

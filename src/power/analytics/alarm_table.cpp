@@ -3,6 +3,7 @@
 #include <array>
 
 #include "grid/equipment/equipment.hpp"
+#include "grid/finder.hpp"
 #include "grid/table_names.hpp"
 #include "tables/text.hpp"
 
@@ -48,7 +49,7 @@ class AlarmRows {
   [[nodiscard]] bool has_names() const {
     return table.has(equipment_) || table.has(branch_) ||
            std::ranges::any_of(std::array{bus_, to_bus_}, [&](auto column) {
-             return table.has(column) && !tables::parse_number(table.text(column));
+             return table.has(column) && !grid::as_number(table.text(column));
            });
   }
 

@@ -1,6 +1,7 @@
 #include "grid/table_names.hpp"
 
 #include "grid/arrangement.hpp"
+#include "grid/finder.hpp"
 #include "grid/star.hpp"
 #include "tables/text.hpp"
 
@@ -33,11 +34,11 @@ const Directory& BusNames::directory() const {
 std::vector<NodeIndex> BusNames::nodes_in(tables::Column column) const {
   std::vector<NodeIndex> found;
   const std::string_view text = table_.text(column);
-  if (!text.empty() && !tables::parse_number(text)) {
+  if (!text.empty() && !as_number(text)) {
     found = directory().find_nodes(text);
-    // What has no letter may yet be a number as a spreadsheet writes it.
-    if (!found.empty() || std::ranges::any_of(text, [](unsigned char c) { return std::isalpha(c) != 0; }))
-      return found;
+    // What is no name may yet be a number as a spreadsheet writes it.
+    const bool has_letter = std::ranges::any_of(text, [](unsigned char c) { return std::isalpha(c) != 0; });
+    if (!found.empty() || (has_letter && !tables::parse_number(text))) return found;
   }
   const std::int64_t number = table_.integer(column, 0, std::numeric_limits<std::int32_t>::max());
   if (const BusIndex bus = topology_.find_bus(number); bus >= 0) return {bus};
