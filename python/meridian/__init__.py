@@ -6,6 +6,7 @@ from .events import Events
 from .records import (
     Bus, Cell, Estimate, Finding, Frequency, Island, MovedEnd, Section, Skipped, Status, Transformer,
 )
+from .signals import Signals, SignalValue
 from .site import Gateway, Site
 from .subscription import Subscription
 from .taps import TrueTap
@@ -30,6 +31,8 @@ __all__ = [
     "Refused",
     "Section",
     "Series",
+    "SignalValue",
+    "Signals",
     "Site",
     "Skipped",
     "Status",

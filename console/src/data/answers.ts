@@ -57,6 +57,13 @@ export interface Names {
   buses: { bus: number; name: string; kv: number }[];
 }
 
+export interface NamedSignal {
+  name: string;
+  kind: "angle" | "interface" | "injection" | "interchange";
+  bus?: number;
+  to_bus?: number;
+}
+
 export interface Incident {
   id: string;
   kind: string;

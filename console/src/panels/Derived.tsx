@@ -1,10 +1,13 @@
 import { type FormEvent, useContext, useState, useSyncExternalStore } from "react";
-import type { Names } from "../data/answers";
+import { amendAddress } from "../data/address";
+import type { NamedSignal, Names } from "../data/answers";
 import { angleBetween } from "../data/derived";
 import { type Frequency, Status } from "../data/feed";
-import { gateways } from "../data/gateways";
+import { gateways, messageOf } from "../data/gateways";
 import type { Picture } from "../data/grid";
+import { useSignals } from "../data/signals";
 import { amount, counted } from "../data/words";
+import { signalNamed } from "../plots/traces";
 import { Navigation, StatusBadge } from "./common";
 
 const pairsKey = "meridian-angle-pairs-1";
@@ -101,8 +104,30 @@ function editPairs(without: number[], added: number[][]) {
   dispatchEvent(new Event("storage"));
 }
 
-export function AnglePairs({ picture }: { picture: Picture }) {
-  const pairs: number[][] = JSON.parse(useSyncExternalStore(watchStorage, storedPairs));
+/** The site's pairs, and then this browser's own. A viewer can change nothing in the site, and adds only those. */
+export function AnglePairs({ picture, mayStore }: { picture: Picture; mayStore: boolean }) {
+  const own: number[][] = JSON.parse(useSyncExternalStore(watchStorage, storedPairs));
+  const [edits, setEdits] = useState(0);
+  const { signals, failure: unread } = useSignals(edits);
+  const labelOf = (pair: number[]) => pair.map((bus) => picture.grid.label(bus)).join(" less ");
+  const pairOf = ({ bus, to_bus }: NamedSignal) => [bus ?? -1, to_bus ?? -1];
+  const stored = signals.filter(({ kind }) => kind === "angle");
+  const isStored = (pair: number[]) => stored.some((signal) => pairOf(signal).join() === pair.join());
+  const rows: { pair: number[]; name?: string }[] = [
+    ...stored.map((signal) => ({ pair: pairOf(signal), name: signal.name })),
+    ...own.filter((pair) => !isStored(pair)).map((pair) => ({ pair })),
+  ];
+  const change = async (request: object, pair: number[]) => {
+    try {
+      await gateways.change(request);
+    } catch (error) {
+      return setFailure(`The site didn't take that: ${messageOf(error)}.`);
+    }
+    editPairs(pair, []);
+    setEdits((count) => count + 1);
+    setText("");
+    setFailure("");
+  };
   const [text, setText] = useState("");
   const [failure, setFailure] = useState("");
   const add = async (event: FormEvent) => {
@@ -122,7 +147,12 @@ export function AnglePairs({ picture }: { picture: Picture }) {
     if (pair.length !== 2) return setFailure("Give two bus numbers, or two names with a comma between them.");
     if (pair[0] === pair[1]) return setFailure("Give two different buses.");
     if (unknown !== undefined) return setFailure(`The model has no bus ${unknown}.`);
-    editPairs(pair, [pair]);
+    const name = labelOf(pair)
+      .replace(/[,"\\]/g, " ")
+      .trim();
+    if (mayStore && !isStored(pair))
+      return change({ action: "add_angle", name, bus: pair[0], to_bus: pair[1] }, pair);
+    if (!mayStore) editPairs(pair, [pair]);
     setText("");
     setFailure("");
   };
@@ -131,17 +161,35 @@ export function AnglePairs({ picture }: { picture: Picture }) {
       <h2>Angle differences</h2>
       <table>
         <tbody>
-          {pairs.map((pair, position) => {
+          {rows.map(({ pair, name }, position) => {
             const { degrees, status, apart } = angleBetween(picture, pair[0], pair[1]);
             return (
               <tr key={position}>
-                <td>{pair.map((bus) => picture.grid.label(bus)).join(" less ")}</td>
+                <td title={name ? labelOf(pair) : "Kept only in this browser"}>
+                  {name ? (
+                    <button
+                      className="link"
+                      onClick={() => amendAddress({ signal: [signalNamed(name)] }, "#plots")}
+                    >
+                      {name}
+                    </button>
+                  ) : (
+                    labelOf(pair)
+                  )}
+                </td>
                 <td className="number">{amount(degrees, 2, "°")}</td>
                 <td>{apart ? <b className="warning">grid split</b> : <StatusBadge status={status} />}</td>
                 <td>
-                  <button className="link" onClick={() => editPairs(pair, [])}>
-                    Remove
-                  </button>
+                  {(mayStore || !name) && (
+                    <button
+                      className="link"
+                      onClick={() =>
+                        name ? change({ action: "remove_signal", name }, pair) : editPairs(pair, [])
+                      }
+                    >
+                      Remove
+                    </button>
+                  )}
                 </td>
               </tr>
             );
@@ -157,6 +205,7 @@ export function AnglePairs({ picture }: { picture: Picture }) {
         />
         <button>Add</button>
       </form>
+      {unread && <p className="quiet">The site's pairs may be out of date: {unread}.</p>}
       {failure && <p className="warning">{failure}</p>}
     </section>
   );

@@ -1,8 +1,14 @@
 import { gateways, messageOf, type Parameters } from "../data/gateways";
 import type { Grid, Subject } from "../data/grid";
 
-/** As it stands in the address: "7" is an estimated bus, "12/V7" a channel, and "12/FREQ" a frequency. */
+/**
+ * As it stands in the address: "7" is an estimated bus, "12/V7" a channel, "12/FREQ" a frequency, and
+ * "@North cut" one of the site's named signals.
+ */
 export type Signal = string;
+
+export const signalNamed = (name: string): Signal => `@${name}`;
+export const isNamed = (signal: Signal) => signal.startsWith("@");
 
 /** In slots, from the first up to but not including the last. */
 export type Span = [from: number, until: number];
@@ -12,10 +18,13 @@ const doubtCounts = [...firstDoubts, "unlisted"] as const;
 const valueColumns = ["minimum", "mean", "maximum"] as const;
 const countColumns = ["count", ...firstDoubts, "unchecked", "unlisted"] as const;
 
-type Series = { bus?: number; station?: number; channel?: string; quantity: string } & Record<
-  (typeof valueColumns)[number],
-  (number | null)[]
-> &
+type Series = {
+  signal?: string;
+  bus?: number;
+  station?: number;
+  channel?: string;
+  quantity: string;
+} & Record<(typeof valueColumns)[number], (number | null)[]> &
   Partial<Record<(typeof countColumns)[number], number[]>>;
 
 /** One quantity of one signal, over equal intervals. */
@@ -30,7 +39,12 @@ const pointsMax = 800;
 /** With fewer, what the first and last intervals have from outside the span would show. */
 const finePointsLeast = 100;
 
-export const units: Record<string, string> = { magnitude: "pu", angle: "degrees", frequency: "Hz" };
+export const units: Record<string, string> = {
+  magnitude: "pu",
+  angle: "degrees",
+  frequency: "Hz",
+  power: "MW",
+};
 
 /** To the microsecond, as the gateways write it. */
 export function timeOfSlot(slot: number, rate: number) {
@@ -46,6 +60,7 @@ export function partsOf(signal: Signal): [id: number, channel: string | undefine
 }
 
 export function titleOf(signal: Signal, grid?: Grid) {
+  if (isNamed(signal)) return signal.slice(1);
   const [id, channel] = partsOf(signal);
   if (channel === undefined) return `Bus ${grid?.label(id) ?? id}, estimated`;
   return `Station ${id}, ${channel === "FREQ" ? "frequency" : channel}`;
@@ -82,9 +97,10 @@ export async function readTraces(
   rate: number,
   abort: AbortSignal,
 ): Promise<Plotted> {
-  const parts = signals.map(partsOf);
+  const parts = signals.filter((signal) => !isNamed(signal)).map(partsOf);
   const buses = parts.filter(([, channel]) => channel === undefined).map(([id]) => id);
   const requests: Parameters[] = buses.map((bus) => ({ buses: bus }));
+  for (const signal of signals.filter(isNamed)) requests.push({ signals: signal.slice(1) });
   const measured = parts.filter(([, channel]) => channel !== undefined);
   for (const stations of new Set(measured.map(([id]) => id))) {
     const names = measured.filter(([id]) => id === stations).map(([, channel]) => channel!);
@@ -113,7 +129,12 @@ export async function readTraces(
   const traces = answers.flatMap((answer) =>
     answer.series.map((series) => ({
       ...series,
-      signal: series.bus === undefined ? `${series.station}/${series.channel || "FREQ"}` : String(series.bus),
+      signal:
+        series.signal !== undefined
+          ? signalNamed(series.signal)
+          : series.bus === undefined
+            ? `${series.station}/${series.channel || "FREQ"}`
+            : String(series.bus),
       firstSlot: Math.round((Date.parse(answer.from) * rate) / 1000),
       step: Math.round(answer.step_s * rate),
     })),
@@ -141,7 +162,18 @@ const quoted = (text: string) => `"${text.replace(/^(?=\s*[=+\-@])/, "'").replac
 
 export function asCsv({ traces, doubts }: Plotted, rate: number) {
   const numbers = [...valueColumns, ...countColumns];
-  const header = ["time", "seconds", "bus", "station", "channel", "quantity", "unit", ...numbers, "complete"];
+  const header = [
+    "time",
+    "seconds",
+    "bus",
+    "station",
+    "channel",
+    "quantity",
+    "unit",
+    ...numbers,
+    "complete",
+    "signal",
+  ];
   const rows = traces.flatMap((trace) =>
     trace.mean.map((_, point) => [
       timeOfSlot(trace.firstSlot + point * trace.step, rate),
@@ -149,6 +181,7 @@ export function asCsv({ traces, doubts }: Plotted, rate: number) {
       ...[trace.bus, trace.station, quoted(trace.channel ?? ""), trace.quantity, units[trace.quantity]],
       ...numbers.map((name) => trace[name]?.[point]),
       doubts.length > 0 ? "no" : "yes",
+      isNamed(trace.signal) ? quoted(trace.signal.slice(1)) : "",
     ]),
   );
   return [header, ...rows].map((row) => `${row.join()}\n`).join("");

@@ -53,7 +53,7 @@ export const LiveView = memo(function LiveView(props: {
         <Events picture={picture} {...events} mayAcknowledge={session.role !== "viewer"} />
         <Incidents grid={picture.grid} {...incidents} mayAcknowledge={session.role !== "viewer"} />
         <Frequencies picture={picture} />
-        <AnglePairs picture={picture} />
+        <AnglePairs picture={picture} mayStore={session.role !== "viewer"} />
       </aside>
     </>
   );

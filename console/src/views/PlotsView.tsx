@@ -3,16 +3,19 @@ import { amendAddress } from "../data/address";
 import type { Grid } from "../data/grid";
 import type { Live } from "../data/live";
 import { readMoment } from "../data/moment";
+import { useSignals } from "../data/signals";
 import { useAnswer } from "../data/useAnswer";
 import { amount, counted, isoTime } from "../data/words";
 import { listOfDoubts } from "../panels/common";
 import { Plot } from "../plots/Plot";
 import {
   asCsv,
+  isNamed,
   partsOf,
   type Plotted,
   readTraces,
   type Signal,
+  signalNamed,
   signalOfChannel,
   type Span,
   timeOfSlot,
@@ -32,9 +35,10 @@ const rereadMs = 5000;
 const colours = ["#7cc4ff", "#ffab2e", "#3fc9ac", "#ff7ab8", "#b9a2ff", "#e8e46a", "#ff6b5e", "#e6edf4"];
 export const signalsMax = colours.length;
 
-const plotTitles = ["Voltage, pu", "Current, pu", "Angle, degrees", "Frequency, Hz"];
+const plotTitles = ["Voltage, pu", "Current, pu", "Angle, degrees", "Frequency, Hz", "Power, MW"];
 
 function plotOf({ quantity, signal }: Trace, grid?: Grid) {
+  if (quantity === "power") return 4;
   if (quantity !== "magnitude") return quantity === "angle" ? 2 : 3;
   const channel = grid && channelsBeside(grid, signal).find((row) => signalOfChannel(grid, row) === signal);
   return channel !== undefined && grid!.channels.branch[channel] >= 0 ? 1 : 0;
@@ -122,7 +126,8 @@ export const PlotsView = memo(function PlotsView(props: {
   const last = useRef<Plotted>();
   last.current = failure ? undefined : (answer ?? last.current);
   const traces = (last.current?.traces ?? []).filter(
-    ({ signal, quantity }) => signals.includes(signal) && (withAngles || quantity !== "angle"),
+    ({ signal, quantity }) =>
+      signals.includes(signal) && (withAngles || isNamed(signal) || quantity !== "angle"),
   );
   const colourOf = (signal: Signal) => colours[signals.indexOf(signal)];
   const step = answer?.traces.length ? Math.max(...answer.traces.map((trace) => trace.step)) : undefined;
@@ -226,7 +231,10 @@ export const PlotsView = memo(function PlotsView(props: {
         {signals.length === signalsMax ? (
           <p className="quiet">Another signal takes the place of the first.</p>
         ) : (
-          grid && <MoreSignals {...{ grid, signals, toggle }} />
+          <>
+            {grid && <MoreSignals {...{ grid, signals, toggle }} />}
+            <SiteSignals {...{ signals, toggle }} />
+          </>
         )}
       </aside>
     </>
@@ -246,6 +254,23 @@ function Readout({ trace, slot }: { trace: Trace; slot: number }) {
       )}{" "}
       <span className="warning">{troublesAt(trace, point)}</span>
     </p>
+  );
+}
+
+function SiteSignals({ signals, toggle }: { signals: Signal[]; toggle: (signal: Signal) => void }) {
+  const offered = useSignals().signals.filter(({ name }) => !signals.includes(signalNamed(name)));
+  if (offered.length === 0) return null;
+  return (
+    <>
+      <h3>Add a named signal</h3>
+      <div className="choice">
+        {offered.map(({ name }) => (
+          <button key={name} onClick={() => toggle(signalNamed(name))}>
+            {name}
+          </button>
+        ))}
+      </div>
+    </>
   );
 }
 

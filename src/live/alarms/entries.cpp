@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "alarms/packing.hpp"
-#include "site/history/history.hpp"
+#include "site/history/signals.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::alarms {
@@ -198,7 +198,7 @@ Event ended_unseen(Event event, Instant now) {
 }
 
 analytics::AlarmTable StoredLimits::read() const {
-  analytics::AlarmTable limits(table, "alarms.csv", nullptr);
+  analytics::AlarmTable limits(table, "alarms.csv", nullptr, signals);
   if (model) limits.take_names_from(model->network);
   return limits;
 }
@@ -206,8 +206,21 @@ analytics::AlarmTable StoredLimits::read() const {
 std::optional<StoredLimits> limits_in(const site::Site& site) {
   const site::ChangePtr& change = site.history->limits;
   if (!change) return std::nullopt;
-  return StoredLimits{change->by.user, change->all<site::SetLimits>().back().table, change->by.sequence,
-                      site.model_at(site.slot_at(change->by.issued))};
+  const auto& edits = site.history->signal_edits;
+  return StoredLimits{change->by.user, change->all<site::SetLimits>().back().table,
+                      std::max(change->by.sequence, edits.empty() ? 0 : edits.back()->by.sequence),
+                      site.model_at(site.slot_at(change->by.issued)), site::signals_of(site)};
+}
+
+void require_no_limit_on(std::span<const std::string> signals, const site::Site& site) {
+  const std::optional<StoredLimits> limits = signals.empty() ? std::nullopt : limits_in(site);
+  if (!limits) return;
+  const analytics::AlarmTable table = limits->read();
+  for (const auto& [limit, signal] : table.signal_of_limit) {
+    if (std::ranges::count(signals, grid::tag_of(signal), grid::tag_of) > 0)
+      throw Error("the alarm limit {} is set on the signal {}: first remove it with `meridian alarms`",
+                  tables::excerpt(limit), tables::excerpt(signal));
+  }
 }
 
 std::optional<StoredLimits> limits_in(const logbook::Book& book) {

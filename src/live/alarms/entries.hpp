@@ -27,6 +27,7 @@ struct StoredLimits {
   MERIDIAN_FIELDS(author, table)
   std::uint64_t edition = 0;  // As an AlarmTable's.
   grid::ModelPtr model;       // The one in force when it was set, if that is known.
+  std::vector<grid::Signal> signals;
 
   [[nodiscard]] analytics::AlarmTable read() const;  // Throws Error.
 };
@@ -34,6 +35,9 @@ struct StoredLimits {
 // Those of the site's last change of them. Until it has one, those hold that release 0.4 left in the logbook.
 std::optional<StoredLimits> limits_in(const site::Site& site);
 std::optional<StoredLimits> limits_in(const logbook::Book& book);
+
+// Throws Error if a limit is set on one of these signals.
+void require_no_limit_on(std::span<const std::string> signals, const site::Site& site);
 
 // A span in which the detectors had every cell's estimates, with the blind spots that they had at any time in
 // it.

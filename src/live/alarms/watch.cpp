@@ -50,7 +50,9 @@ class Watch::Duty final : Watcher::Host, logbook::LinkListener {
   ~Duty() override { is_stopping_ = true; }
 
   void set_site(const site::SitePtr& site) {
-    if (site->history->limits != site_->history->limits) watcher_.set_limits(limits_in(*site));
+    if (site->history->limits != site_->history->limits ||
+        site->history->signal_edits != site_->history->signal_edits)
+      watcher_.set_limits(limits_in(*site));
     site_ = site;
     links_.set_site(site);
     const std::optional<int> rank = rank_among_gateways(*site, watch_.gateway_);

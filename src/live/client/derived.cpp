@@ -355,15 +355,19 @@ void FlowCalculator::add_flow(grid::BranchIndex index, const BranchStates& state
                                      states.doubted[index] ? BusStatus::contested : BusStatus::anchored,
                                      is_proven_open ? BusStatus::anchored : states.shown[index]});
   Complex power_mva{no_value, no_value};
+  double to_mw = no_value;
   if (closed && status != BusStatus::unobservable) {
     const grid::BranchAdmittance y =
         tap != nullptr ? admittance_at(network.branches[index], *tap) : admittances_[index];
     const Complex current_pu = y.ff * from.voltage_pu + y.ft * to.voltage_pu;
     power_mva = from.voltage_pu * std::conj(current_pu) * network.base_mva;
+    to_mw =
+        (to.voltage_pu * std::conj(y.tf * from.voltage_pu + y.tt * to.voltage_pu)).real() * network.base_mva;
   }
   flows.status.push_back(static_cast<std::uint8_t>(status) | (closed ? 0 : FlowColumns::open_bit));
   flows.mw.push_back(static_cast<float>(power_mva.real()));
   flows.mvar.push_back(static_cast<float>(power_mva.imag()));
+  flows.to_mw.push_back(static_cast<float>(to_mw));
 }
 
 AngleDifference angle_between(const estimation::BusState& bus, const estimation::BusState& reference,

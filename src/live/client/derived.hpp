@@ -19,6 +19,7 @@ struct FlowColumns {
   std::vector<float> mw;
   std::vector<float> mvar;
   MERIDIAN_FIELDS(status, mw, mvar)
+  std::vector<float> to_mw;  // Into its to end.
   // Where the estimate has the from and to ends. Its sections count on from the model's buses, and -1 is a
   // section of a cell that it lacks.
   std::vector<std::array<grid::BusIndex, 2>> ends;

@@ -21,14 +21,18 @@ constexpr std::array<QuantityTraits, 5> quantities{{{"voltage", "pu", 0.005},
 
 class AlarmRows {
  public:
-  AlarmRows(std::string_view text, const std::string& name, const grid::Network* network)
-      : table(tables::CsvReader::from_text(text, name, {"kind"})), network_(network) {
+  AlarmRows(std::string_view text, const std::string& name, const grid::Network* network,
+            std::span<const grid::Signal> signals)
+      : table(tables::CsvReader::from_text(text, name, {"kind"})), network_(network), signals_(signals) {
     if (network == nullptr) return;
     topology_.emplace(*network);
     places_.emplace(table, *network);
   }
 
   [[nodiscard]] std::string kind() const { return table.keyword(kind_); }
+
+  [[nodiscard]] bool is_of_signal() const { return kind() == "signal"; }
+  [[nodiscard]] std::string_view signal_name() const { return table.text(signal_); }
 
   [[nodiscard]] bool is_threshold() const { return kind() == "loss" || kind() == "oscillation"; }
 
@@ -54,9 +58,9 @@ class AlarmRows {
 
   // Without its terms.
   [[nodiscard]] Limit limit() const {
-    const auto* traits = std::ranges::find(quantities, kind(), &QuantityTraits::name);
+    const auto* traits = std::ranges::find(quantities, quantity_name(), &QuantityTraits::name);
     if (traits == quantities.end())
-      table.fail_cell(kind_, "voltage, angle, flow, frequency, rocof, loss or oscillation");
+      table.fail_cell(kind_, "voltage, angle, flow, frequency, rocof, signal, loss or oscillation");
     Limit limit{std::string(table.text(name_)), static_cast<Quantity>(traits - quantities.begin())};
     const auto amount = [&](tables::Column column, double otherwise) {
       return limit.quantity == Quantity::flow && table.has(column) ? table.quantity(column)
@@ -77,7 +81,7 @@ class AlarmRows {
       table.fail("a name may have {} bytes", grid::name_bytes_max);
     if (!limit.name.empty()) return limit;
     limit.name = traits->name;
-    for (const tables::Column column : {equipment_, end_, bus_, to_bus_, circuit_, branch_}) {
+    for (const tables::Column column : {signal_, equipment_, end_, bus_, to_bus_, circuit_, branch_}) {
       if (table.has(column)) limit.name += fmt::format(" {}", table.text(column));
     }
     limit.name += fmt::format(" {}", to_string(limit.severity));
@@ -85,6 +89,8 @@ class AlarmRows {
   }
 
   [[nodiscard]] std::vector<Term> terms(Quantity quantity) const {
+    if (is_of_signal()) return signal_terms();
+    if (table.has(signal_)) table.fail_cell(kind_, "signal, as the row names one");
     const bool has_place = table.has(bus_) || table.has(equipment_);
     const bool is_flow = quantity == Quantity::flow;
     if (quantity != Quantity::angle && !is_flow) {
@@ -100,7 +106,7 @@ class AlarmRows {
     if (!is_flow)
       return {{number_of(places_->bus()), table.has(to_bus_) ? number_of(places_->bus_in(to_bus_)) : 0}};
     const grid::BranchEnd end = places_->branch_end();
-    return {term_of(end.branch, end.end)};
+    return {term_of(*network_, end.branch, end.end)};
   }
 
   // Nothing if the network lacks its place.
@@ -115,30 +121,16 @@ class AlarmRows {
   // Another model's rows may be other branches.
   [[nodiscard]] bool goes_by_row() const { return table.has(branch_) && !table.has(equipment_); }
 
-  [[nodiscard]] MeantPlace meant(Quantity quantity, Term term) const {
+  [[nodiscard]] grid::MeantPlace meant(Quantity quantity, Term term) const {
     if (!network_->equipment) return {std::move(term)};
-    if (quantity != Quantity::flow)
-      return {std::move(term), network_->equipment->nodes[places_->node()].lasting_id()};
-    const grid::BranchEnd end = places_->branch_end();
-    return {std::move(term), network_->equipment->branches[end.branch].label.id, end.end};
+    if (quantity == Quantity::flow) return grid::meant_end(*network_, places_->branch_end());
+    return {std::move(term), grid::meant_node(*network_, places_->node()).id};
   }
 
   // By its mRID if it has one that the network has, and otherwise by its numbers.
-  [[nodiscard]] std::optional<Term> find(Quantity quantity, const MeantPlace& meant) const {
-    Term term = meant.term;
-    if (const auto& equipment = network_->equipment; equipment && quantity == Quantity::flow) {
-      const auto found = std::ranges::find(
-          equipment->branches, meant.id, [](const auto& one) -> const std::string& { return one.label.id; });
-      if (found != equipment->branches.end()) {
-        const auto index = static_cast<grid::BranchIndex>(found - equipment->branches.begin());
-        // An export may list its ends the other way round.
-        const Term turned = term_of(index, grid::opposite(meant.end));
-        return turned.bus == term.bus ? turned : term_of(index, meant.end);
-      }
-    } else if (equipment) {
-      const auto found = std::ranges::find(equipment->nodes, meant.id, &grid::Node::lasting_id);
-      if (found != equipment->nodes.end()) term.bus = network_->buses[found->bus].number;
-    }
+  [[nodiscard]] std::optional<Term> find(Quantity quantity, const grid::MeantPlace& meant) const {
+    const Term term = (quantity == Quantity::flow ? grid::end_by_mrid : grid::node_by_mrid)(*network_, meant)
+                          .value_or(meant.term);
     const BusIndex bus = topology_->find_bus(term.bus), to_bus = topology_->find_bus(term.to_bus);
     const bool has_two = quantity == Quantity::flow || quantity == Quantity::angle;
     if (bus < 0 || (has_two && to_bus < 0)) return std::nullopt;
@@ -149,10 +141,27 @@ class AlarmRows {
   tables::CsvReader table;
 
  private:
-  [[nodiscard]] Term term_of(grid::BranchIndex index, grid::End end) const {
-    const grid::Branch& branch = network_->branches[index];
-    return {network_->buses[grid::bus_at(branch, end)].number,
-            network_->buses[grid::bus_at(branch, grid::opposite(end))].number, branch.circuit};
+  [[nodiscard]] const grid::Signal* signal() const { return find_signal(signals_, signal_name()); }
+
+  [[nodiscard]] std::string quantity_name() const {
+    if (!is_of_signal()) return kind();
+    return signal() != nullptr && signal()->kind == grid::SignalKind::angle ? "angle" : "flow";
+  }
+
+  [[nodiscard]] std::vector<Term> signal_terms() const {
+    if (!table.has(signal_) || table.has(bus_) || table.has(to_bus_) || has_names())
+      table.fail("a limit on a signal needs that signal's name, and no bus");
+    if (!topology_) return {{Term::unknown, Term::unknown}};
+    const grid::Signal* named = signal();
+    if (named == nullptr) table.fail_cell(signal_, "one of the site's signals");
+    const std::optional<grid::SignalInputs> inputs = inputs_of(*named, *network_, *topology_);
+    if (!inputs) table.fail("the model lacks the equipment of that signal");
+    const auto number_at = [&](std::size_t at) { return network_->buses[inputs->buses[at]].number; };
+    if (named->kind == grid::SignalKind::angle) return {{number_at(0), number_at(1)}};
+    std::vector<Term> terms;
+    if (named->kind == grid::SignalKind::injection) terms.push_back({number_at(0), number_at(0)});
+    for (const grid::BranchEnd& end : inputs->ends) terms.push_back(term_of(*network_, end.branch, end.end));
+    return terms;
   }
 
   [[nodiscard]] Severity severity() const {
@@ -190,9 +199,10 @@ class AlarmRows {
 
   std::optional<grid::Topology> topology_;
   const grid::Network* network_;
+  std::span<const grid::Signal> signals_;
   std::optional<grid::PlaceColumns> places_;
   tables::Column equipment_ = table.column("equipment"), end_ = table.column("end"),
-                 branch_ = table.column("branch");
+                 branch_ = table.column("branch"), signal_ = table.column("signal");
   tables::Column name_ = table.column("name"), kind_ = table.column("kind"), bus_ = table.column("bus"),
                  to_bus_ = table.column("to_bus"), circuit_ = table.column("circuit"),
                  low_ = table.column("low"), high_ = table.column("high"),
@@ -212,9 +222,10 @@ AlarmTable::AlarmTable()
     : limits{{"default voltage", Quantity::voltage, {}, 0.9, 1.15, 0.01, 5s, Severity::warning, true},
              {"default frequency", Quantity::frequency, {}, -0.2, 0.2, 0.02, 2s, Severity::alarm, true}} {}
 
-AlarmTable::AlarmTable(std::string_view text, const std::string& name, const grid::Network* network)
-    : text_(text) {
-  AlarmRows rows(text, name, network);
+AlarmTable::AlarmTable(std::string_view text, const std::string& name, const grid::Network* network,
+                       std::vector<grid::Signal> signals)
+    : text_(text), signals_(std::move(signals)) {
+  AlarmRows rows(text, name, network, signals_);
   std::map<std::string, std::size_t> by_name;
   for (std::size_t count = 0; rows.table.next(); ++count) {
     if (count == rows_max) rows.table.fail("the table may have {} rows", rows_max);
@@ -225,13 +236,15 @@ AlarmTable::AlarmTable(std::string_view text, const std::string& name, const gri
     Limit limit = rows.limit();
     limit.terms = rows.terms(limit.quantity);
     const auto [entry, is_new] = by_name.try_emplace(limit.name, limits.size());
+    if (rows.is_of_signal()) signal_of_limit[limit.name] = rows.signal_name();
     if (is_new) {
       if (std::isinf(limit.low) && std::isinf(limit.high)) rows.table.fail("a limit needs a low or a high");
       limits.push_back(std::move(limit));
       continue;
     }
     Limit& group = limits[entry->second];
-    if (group.quantity != Quantity::flow || limit.quantity != Quantity::flow)
+    if (group.quantity != Quantity::flow || limit.quantity != Quantity::flow ||
+        signal_of_limit.contains(limit.name))
       rows.table.fail("\"{}\" is named twice, and only flows can be summed: give each its own name",
                       limit.name);
     const Term term = std::exchange(limit.terms, group.terms).front();
@@ -252,7 +265,7 @@ AlarmTable::AlarmTable(std::string_view text, const std::string& name, const gri
 void AlarmTable::take_names_from(const grid::Network& network) {
   meant_.clear();
   if (text_.empty()) return;
-  for (AlarmRows rows(text_, "", &network); rows.table.next();) {
+  for (AlarmRows rows(text_, "", &network, signals_); rows.table.next();) {
     if (rows.is_threshold() || !rows.has_names()) continue;
     const Quantity quantity = rows.limit().quantity;
     if (const auto terms = rows.terms_if_found(quantity))
@@ -264,10 +277,12 @@ std::set<std::string> AlarmTable::find_names_in(const grid::Network& network) {
   if (text_.empty()) return {};
   std::map<std::string, std::vector<Term>> found;
   std::set<std::string> astray;
-  for (AlarmRows rows(text_, "", &network); rows.table.next();) {
+  for (AlarmRows rows(text_, "", &network, signals_); rows.table.next();) {
     if (rows.is_threshold()) continue;
     const Limit limit = rows.limit();
     auto terms = rows.terms_if_found(limit.quantity);
+    // A signal has no value without its equipment, so neither has its limit.
+    if (rows.is_of_signal() && !terms) found[limit.name] = {{Term::unknown, Term::unknown}};
     if (const auto meant = meant_.find(rows.table.line()); meant != meant_.end()) {
       if (rows.goes_by_row()) terms.reset();
       const std::optional<Term> followed = rows.find(limit.quantity, meant->second);
@@ -278,7 +293,8 @@ std::set<std::string> AlarmTable::find_names_in(const grid::Network& network) {
     if (terms) std::ranges::copy(*terms, std::back_inserter(found[limit.name]));
   }
   for (Limit& limit : limits) {
-    if (found[limit.name].size() == limit.terms.size()) limit.terms = found[limit.name];
+    if (found[limit.name].size() == limit.terms.size() || signal_of_limit.contains(limit.name))
+      limit.terms = found[limit.name];
   }
   return astray;
 }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "analytics/equipment.hpp"
+#include "grid/signals.hpp"
 #include "tables/csv_reader.hpp"
 
 namespace meridian::analytics {
@@ -15,15 +16,7 @@ enum class Quantity : std::uint8_t { voltage, angle, flow, frequency, rocof };
 std::string_view to_string(Quantity quantity);
 std::string_view unit_of(Quantity quantity);
 
-// A bus, a pair of them, or the end at `bus` of a branch.
-struct Term {
-  BusNumber bus = 0, to_bus = 0;
-  std::string circuit;
-  MERIDIAN_FIELDS(bus, to_bus, circuit)
-  static constexpr BusNumber unknown = -1;  // For a name that the network lacks.
-
-  bool operator==(const Term&) const = default;
-};
+using Term = grid::NumberedPlace;  // Among flows, one from a bus to itself stands for its shunt.
 
 struct Limit {
   std::string name;  // No two limits share one.
@@ -39,19 +32,13 @@ struct Limit {
   bool operator==(const Limit&) const = default;
 };
 
-// What a row's names meant in one network, in terms that outlast them.
-struct MeantPlace {
-  Term term;
-  std::string id;  // The mRID of its node or branch, if the network has those.
-  grid::End end{};
-};
-
 struct AlarmTable {
   static constexpr std::size_t rows_max = 10'000;
 
   AlarmTable();  // The defaults.
   // Throws Error, naming the line and cause, also for a bus or branch that the network lacks.
-  AlarmTable(std::string_view text, const std::string& name, const grid::Network* network);
+  AlarmTable(std::string_view text, const std::string& name, const grid::Network* network,
+             std::vector<grid::Signal> signals = {});
 
   // Notes what its names mean in the network for which it was written.
   void take_names_from(const grid::Network& network);
@@ -61,12 +48,14 @@ struct AlarmTable {
 
   std::uint64_t edition = 0;  // A table that was set later has a greater one.
   std::vector<Limit> limits;
-  std::optional<double> loss_least_mw;  // By default 1% of the case's load, from 10 to 100 MW.
-  double oscillation_least_mw = 20;     // Peak to peak, of MW or Mvar on any branch whose current is read.
+  std::map<std::string, std::string> signal_of_limit;  // By the names of those that are set on one.
+  std::optional<double> loss_least_mw;                 // By default 1% of the case's load, from 10 to 100 MW.
+  double oscillation_least_mw = 20;  // Peak to peak, of MW or Mvar on any branch whose current is read.
 
  private:
   std::string text_;
-  std::map<std::int64_t, MeantPlace> meant_;  // By line of the text.
+  std::vector<grid::Signal> signals_;
+  std::map<std::int64_t, grid::MeantPlace> meant_;  // By line of the text.
 };
 
 }  // namespace meridian::analytics

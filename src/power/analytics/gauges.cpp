@@ -36,6 +36,23 @@ std::vector<std::int32_t> islands_without(const History& history, std::uint8_t f
       [&](Wiring::Tie tie) { return (flags & branch_flag::unread) == 0 && tie != Wiring::Tie::apart; });
 }
 
+// Whether power may leave the bus by other ways than the model's branches.
+bool may_have_other_outlets(const History& history, BusIndex bus) {
+  const Equipment& equipment = history.equipment();
+  const Wiring wiring(history);
+  const auto may_join = [&](const auto& coupler) {
+    return (coupler.first == bus || coupler.second == bus) &&
+           wiring.tie_between(coupler.first, coupler.second) != Wiring::Tie::apart;
+  };
+  const auto has_crossed = [&](const wire::MovedEnd& moved) {
+    const Wiring::Node node = wiring.ends_of(moved.branch)[moved.end == grid::End::from ? 0 : 1];
+    return (bus_at(equipment.network.branches[moved.branch], moved.end) == bus) !=
+           (wiring.bus_of(node) == bus);
+  };
+  return std::ranges::any_of(equipment.couplers, may_join) ||
+         std::ranges::any_of(history.newest().moved_ends, has_crossed);
+}
+
 }  // namespace
 
 Gauge Gauges::at(Quantity quantity, BusIndex bus) const {
@@ -97,6 +114,13 @@ Gauge Gauges::of(const Limit& limit) {
     if (limit.quantity != Quantity::angle && limit.quantity != Quantity::flow) return at(limit.quantity, bus);
     if (far < 0) return {};
     if (limit.quantity == Quantity::angle) return angle_between(bus, far);
+    if (far == bus) {
+      const Tick& now = history_.latest_at(bus);
+      sum.value += equipment.network.buses[bus].shunt_pu.real() * now.vm_pu[bus] * now.vm_pu[bus] *
+                   equipment.network.base_mva;
+      sum.is_contested |= may_have_other_outlets(history_, bus);
+      continue;
+    }
     const std::optional<grid::BranchEnd> end = equipment.topology.find_end(bus, far, term.circuit);
     if (!end) return {};
     const Tick& now = history_.latest_on(end->branch);

@@ -14,4 +14,10 @@ inline void choose_buses(const site::Named& named, const std::vector<std::string
   if (!is("all") && !is("none")) filter.buses = named.buses(words);
 }
 
+inline CLI::Option* add_signals_option(CLI::App& app, std::vector<std::string>& names) {
+  return app.add_option("--signals", names, "Signals of signals.csv, by name, or all")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
 }  // namespace meridian::cli

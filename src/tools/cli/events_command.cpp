@@ -3,6 +3,7 @@
 #include "analytics/event_table.hpp"
 #include "changes/change_client.hpp"
 #include "cli/archive_options.hpp"
+#include "site/history/signals.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::cli::events_command {
@@ -95,11 +96,11 @@ int set_limits(const std::string& folder, const std::filesystem::path& file) {
   changes::ChangeClient change_client = changes::open_change_client(folder);
   const site::SitePtr site = change_client.site();
   if (change_client.identity().role == Role::viewer) throw Error("a viewer can't change anything");
-  const site::SetLimits limits{read_file(file)};
+  const site::SetLimits limits{{read_file(file)}};
   if (limits.table.size() > site::SetLimits::bytes_max)
     throw Error("{}: it may have {} KB", file.string(), site::SetLimits::bytes_max >> 10);
   const grid::ModelPtr model = site->model_at(site->settings.rate.nearest(wall_clock()));
-  analytics::AlarmTable table(limits.table, file.string(), &model->network);
+  analytics::AlarmTable table(limits.table, file.string(), &model->network, site::signals_of(*site));
   table.take_names_from(model->network);
   for (const site::ModelVersion& waiting : site->models.from(site->slot_at(wall_clock())).subspan(1)) {
     if (const auto astray = table.find_names_in(waiting.model->network); !astray.empty())

@@ -9,6 +9,7 @@
 #include "output/choices.hpp"
 #include "output/joined_stream.hpp"
 #include "output/sttp/partners.hpp"
+#include "site/history/signals.hpp"
 #include "sttp/messages.hpp"
 #include "tables/text.hpp"
 
@@ -19,7 +20,7 @@ constexpr Duration reminder_interval = 10s;
 
 struct ForwardOptions : StreamOptions {
   std::string protocol = "c37118";
-  std::vector<std::string> stations, buses;
+  std::vector<std::string> stations, buses, signals;
   bool flows = false;
   std::string status = "checked";
   std::string partner;
@@ -40,7 +41,8 @@ output::SttpStream::Contents chosen_contents(const site::Site& site, const Forwa
     ids = site::named_now(site).stations(options.stations);
   }
   return {ids,
-          output::EstimatedSignals::Choice{filter.buses, options.flows, output::status_named(options.status)},
+          output::EstimatedSignals::Choice{filter.buses, options.flows, output::status_named(options.status),
+                                           site::signals_named(site, options.signals)},
           options.frames_per_second(site.settings.rate.per_second), options.wait_ms * 1ms};
 }
 
@@ -106,7 +108,9 @@ int serve_partner(net::Loop& loop, const site::SitePtr& site, const std::string&
   const auto partner = std::ranges::find(partners, name, &output::Partner::name);
   if (partner == partners.end())
     throw Error("{}: there is no partner {}", (site->folder / "partners.csv").string(), name);
-  output::SttpStream stream(loop, site, partner->contents,
+  output::SttpStream::Contents contents = partner->contents;
+  contents.estimated.signals = site::signals_named(*site, partner->signals);
+  output::SttpStream stream(loop, site, contents,
                             {net::listening_address(partner->address.host, partner->address.port),
                              devices::partner_tls(site->folder, name), net::AllowedPeers()});
   output::HealthPort health(loop, *partner, stream);
@@ -117,7 +121,8 @@ int forward(const ForwardOptions& options) {
   const bool is_sttp = options.protocol == "sttp";
   if (!is_sttp && !options.buses.empty())
     throw Error("--buses needs --protocol sttp; `meridian output` serves buses as C37.118");
-  if (options.partner.empty() && options.stations.empty() && options.buses.empty())
+  if (!is_sttp && !options.signals.empty()) throw Error("--signals needs --protocol sttp");
+  if (options.partner.empty() && options.stations.empty() && options.buses.empty() && options.signals.empty())
     throw Error("say what to serve, with --stations{} or --partner", is_sttp ? ", --buses" : "");
   log::configure("forward");
   net::Loop loop;
@@ -155,10 +160,11 @@ const Command command(
           ->allow_extra_args(false);
       app.add_flag("--flows", options->flows, "Also the flows of the branches between those buses")
           ->needs("--buses");
-      app.add_option("--status", options->status, "Send no estimated value below this (default: checked)")
-          ->needs("--buses");
+      app.add_option("--status", options->status, "Send no estimated value below this (default: checked)");
+      add_signals_option(app, options->signals);
       app.add_option("--partner", options->partner, "Serve this row of partners.csv, by STTP over TLS")
-          ->excludes("--stations", "--buses", "--listen", "--allow", "--port", "--rate", "--wait-ms", "--id");
+          ->excludes("--stations", "--buses", "--signals", "--status", "--listen", "--allow", "--port",
+                     "--rate", "--wait-ms", "--id");
       return [options, port = app.get_option("--port")] {
         if (options->protocol == "sttp" && port->empty()) options->address.port = sttp::default_port;
         return forward(*options);

@@ -10,6 +10,7 @@
 #include "operations/models/shadow.hpp"
 #include "site/folder.hpp"
 #include "site/history/orders.hpp"
+#include "site/history/signals.hpp"
 #include "site/named.hpp"
 #include "tables/text.hpp"
 
@@ -118,7 +119,20 @@ std::optional<std::string> note_on_orphans(const site::Site& site, const grid::M
       orphans.size() > 1 ? fmt::format(" and of {} more", orphans.size() - 1) : "");
 }
 
+// The same for signals.
+std::optional<std::string> note_on_orphaned_signals(const site::Site& site, const grid::Model& model) {
+  std::set<std::string> orphans = site::orphaned_signals(site, model.network);
+  if (orphans.empty()) return std::nullopt;
+  for (const std::string& name : site::orphaned_signals(site, operations::active_model(site)->network))
+    orphans.erase(name);
+  if (orphans.empty()) return std::nullopt;
+  return fmt::format("that model lacks the equipment of the signal {}{}", tables::excerpt(*orphans.begin()),
+                     orphans.size() > 1 ? fmt::format(" and of {} more", orphans.size() - 1) : "");
+}
+
 void require_no_orphans(const site::Site& site, const grid::Model& model) {
+  if (const auto note = note_on_orphaned_signals(site, model))
+    throw Error("nothing was changed: {}. First change or remove it with `meridian signals`", *note);
   if (const auto note = note_on_orphans(site, model))
     throw Error(
         "nothing was changed: {}. First name it as both models do, or remove it, with `meridian alarms`",
@@ -178,6 +192,10 @@ void roll_back(const Options& options) {
   // Nothing may hold up a rollback.
   if (const auto note = note_on_orphans(*before, *operations::staged_at(*change_client.site(), from_slot)))
     print_aside(fmt::format("Note: {}. Set the limits again with `meridian alarms`.", *note));
+  if (const auto note =
+          note_on_orphaned_signals(*before, *operations::staged_at(*change_client.site(), from_slot)))
+    print_aside(
+        fmt::format("Note: {}. It has no value until it is set again with `meridian signals`.", *note));
 }
 
 const Command model("model", "Check, compare, stage, try, activate and roll back models", [](CLI::App& app) {

@@ -7,8 +7,11 @@
 #include "changes/change_client.hpp"
 #include "cli/bus_option.hpp"
 #include "client/json.hpp"
+#include "client/signal_meter.hpp"
 #include "client/subscription.hpp"
+#include "gateway/delivery.hpp"
 #include "output/site_follower.hpp"
+#include "site/history/signals.hpp"
 #include "site/without_model.hpp"
 #include "tables/text.hpp"
 
@@ -18,7 +21,7 @@ namespace {
 struct WatchArguments {
   std::string site;
   bool json = false, events = false;
-  std::vector<std::string> buses;
+  std::vector<std::string> buses, signals;
   double seconds = 0;
   client::Options options;
 };
@@ -55,6 +58,22 @@ std::string to_text(const client::Estimate& estimate, const client::ModelNames& 
   return text;
 }
 
+std::string to_text(client::SignalMeter& meter, const client::Estimate& estimate,
+                    const grid::ModelPtr& model) {
+  const std::vector<client::SignalValue> values = meter.read(estimate, model);
+  std::size_t width = 0;
+  for (const grid::Signal& signal : meter.signals()) width = std::max(width, signal.name.size());
+  std::string text;
+  for (std::size_t at = 0; at < values.size(); ++at) {
+    const grid::Signal& signal = meter.signals()[at];
+    if (!meter.is_told_by(estimate, model, at)) continue;
+    text += fmt::format("\n  {:<{}} {:<12}", signal.name, width, to_string(values[at].status));
+    if (!std::isnan(values[at].value))
+      text += fmt::format(" {:9.2f} {}", values[at].value, unit_of(signal.kind));
+  }
+  return text;
+}
+
 std::string to_text(const client::Skipped& skipped) {
   return fmt::format("{} skipped by {}: {}", format_time(skipped.time), skipped.by, skipped.reason);
 }
@@ -73,16 +92,26 @@ std::jthread follow_site(const site::SitePtr& site, std::function<void(const sit
 
 int watch(WatchArguments& arguments) {
   wire::Filter& filter = arguments.options.filter;
+  const bool has_signals = !arguments.signals.empty();
+  if (has_signals && arguments.buses.empty()) arguments.buses = {"none"};
   const bool shows_buses =
       !filter.areas.empty() ||
       (arguments.buses.empty() ? arguments.json : arguments.buses != std::vector<std::string>{"none"});
   // Only names need the model, which takes seconds to read on a large grid.
-  site::SitePtr site = arguments.events || shows_buses
+  site::SitePtr site = arguments.events || shows_buses || has_signals
                            ? changes::open_current_site(arguments.site)
                            : changes::brought_up_to_date(site::open_site_without_model(arguments.site));
   filter.all_buses = false;
   if (shows_buses) choose_buses(site::named_now(*site), arguments.buses, filter);
   filter.all_buses |= arguments.json && arguments.buses.empty() && filter.areas.empty();
+  // Signals need whole estimates, of which the chosen buses are then picked here.
+  client::SignalMeter meter(site::signals_named(*site, arguments.signals));
+  const wire::Filter shown = filter;
+  if (has_signals) {
+    const std::string unknown = gateway::select_buses(shown, *site->ready_model_at(wall_clock())).unknown;
+    if (!unknown.empty()) throw Error("{}", unknown);
+    filter = {.every = shown.every, .corrections = shown.corrections};
+  }
   net::Loop loop;
   loop.stop_on_signals();
   const auto print_line = [&](const std::string& line) {
@@ -96,13 +125,26 @@ int watch(WatchArguments& arguments) {
   if (!arguments.events && (filter.all_buses || !filter.buses.empty() || !filter.areas.empty()))
     models.emplace(loop, site);
   client::ModelNames names;
-  const auto print_estimate = [&](const client::Estimate& estimate) {
-    if (models && !names.is_of(estimate.model)) names.of(models->site()->find_model(estimate.model));
-    print_line(arguments.json ? to_json(estimate, names) : to_text(estimate, names));
-  };
   const auto print_missed = [&](std::uint64_t count) {
     print_line(arguments.json ? client::to_json(wire::MissedCorrections{count})
                               : fmt::format("{} corrections missed", count));
+  };
+  const auto print_estimate = [&](const client::Estimate& estimate) {
+    if (models && !names.is_of(estimate.model)) names.of(models->site()->find_model(estimate.model));
+    if (!has_signals) return print_line(arguments.json ? to_json(estimate, names) : to_text(estimate, names));
+    const site::Site& present = *models->site();
+    const grid::ModelPtr model = present.find_model(estimate.model, estimate.slot);
+    if (!model)
+      return estimate.mark == wire::Mark::first
+                 ? print(client::Skipped{estimate.slot, estimate.time, "client",
+                                         "the estimate's model isn't here yet"})
+                 : print_missed(1);
+    meter.follow(present);
+    const client::Estimate part = gateway::narrow(estimate, gateway::select_buses(shown, *model), *model);
+    if (!arguments.json) return print_line(to_text(part, names) + to_text(meter, estimate, model));
+    std::string line = to_json(part, names);
+    line.pop_back();
+    print_line(fmt::format(R"({},"signals":{}}})", line, meter.describe(estimate, model)));
   };
   std::map<std::string, std::string> last_lines;  // By id.
   std::optional<logbook::Mirror> logbook;
@@ -160,6 +202,7 @@ const Command command(
                      "all, none, or numbers and names (default: all with --json, otherwise none)")
           ->delimiter(',')
           ->allow_extra_args(false);
+      add_signals_option(app, arguments->signals);
       app.add_option("--areas", filter.areas, "Also every bus of these areas")
           ->delimiter(',')
           ->allow_extra_args(false);
@@ -173,8 +216,8 @@ const Command command(
       app.add_flag("--two-gateways", arguments->options.hold_two_gateways,
                    "Take each record from two, using the first copy");
       app.add_option("--seconds", arguments->seconds, "Stop after this long");
-      for (const char* name :
-           {"--buses", "--areas", "--cells", "--every", "--corrections", "--gateway", "--two-gateways"})
+      for (const char* name : {"--buses", "--signals", "--areas", "--cells", "--every", "--corrections",
+                               "--gateway", "--two-gateways"})
         app.get_option("--events")->excludes(name);
       return [arguments] { return watch(*arguments); };
     });

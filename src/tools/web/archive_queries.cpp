@@ -5,6 +5,7 @@
 #include "archive/reader/trend.hpp"
 #include "gateway/retelling.hpp"
 #include "operations/roster/cluster_watch.hpp"
+#include "site/history/signals.hpp"
 #include "web/queries.hpp"
 #include "web/rendering.hpp"
 
@@ -89,7 +90,7 @@ class TrendShare {
 
 void get_estimates(const Request& request, Answer& answer) {
   request.allow_only({"time", "from", "to", "buses", "areas", "cells", "every", "measurements", "flows",
-                      "angles", "format", "allow_incomplete", "scatter"});
+                      "angles", "signals", "format", "allow_incomplete", "scatter"});
   const bool may_lack = request.flag("allow_incomplete");
   const bool scatter = request.flag("scatter");
   const site::Site& site = *request.site;
@@ -151,10 +152,12 @@ Slot present_slot(const Request& request, Answer& answer) {
 }
 
 void get_trend(const Request& request, Answer& answer) {
-  request.allow_only({"from", "to", "stations", "channels", "buses", "units", "points"});
+  request.allow_only({"from", "to", "stations", "channels", "buses", "signals", "units", "points"});
   const std::vector<std::int32_t> buses = request.buses();
-  const archive::TrendQuery query{
-      unchecked_query_of(request), {buses.begin(), buses.end()}, present_slot(request, answer)};
+  const archive::TrendQuery query{unchecked_query_of(request),
+                                  {buses.begin(), buses.end()},
+                                  present_slot(request, answer),
+                                  site::signals_named(*request.site, request.list("signals"))};
   const std::size_t points = request.number("points", 600, 1, archive::trend_points_max);
   TrendShare share;
   const archive::Trend trend =
@@ -171,8 +174,9 @@ void get_trend(const Request& request, Answer& answer) {
   write(head + R"(,"series":[)");
   for (const archive::TrendSeries& series : trend.series) {
     using Point = archive::TrendPoint;
-    Json entry = series.bus ? Json{{"bus", *series.bus}}
-                            : Json{{"station", series.station}, {"channel", series.channel}};
+    Json entry = series.is_signal ? Json{{"signal", series.name}}
+                 : series.bus     ? Json{{"bus", *series.bus}}
+                                  : Json{{"station", series.station}, {"channel", series.channel}};
     if (!series.name.empty()) entry["name"] = series.name;
     entry["quantity"] = to_string(series.quantity);
     const auto add = [&](const char* name, auto Point::* field) {
@@ -184,7 +188,7 @@ void get_trend(const Request& request, Answer& answer) {
     add("maximum", &Point::maximum);
     add("count", &Point::count);
     add("missing", &Point::missing);
-    if (series.bus) {
+    if (series.bus || series.is_signal) {
       add("unobservable", &Point::unobservable);
       add("contested", &Point::contested);
       add("unchecked", &Point::unchecked);

@@ -6,6 +6,7 @@
 #include "site/history/orders.hpp"
 #include "tables/text.hpp"
 #include "web/queries.hpp"
+#include "web/signals.hpp"
 
 namespace meridian::web {
 namespace {
@@ -33,14 +34,14 @@ void allow_only(const Json& body, std::initializer_list<std::string_view> names)
 }
 
 site::Action action_of(const Json& body, const site::Site& site, Instant now) {
+  const site::Named named{site, site.slot_at(now)};
+  const auto bus = [&](const char* key) {
+    return body.at(key).is_string() ? named.bus(body.at(key)) : bus_number(body, key);
+  };
   const auto branch = [&] {
-    const site::Named named{site, site.slot_at(now)};
     if (body.contains("id") && (body.contains("bus") || body.contains("to_bus")))
       throw Error("give either an id, or bus and to_bus");
     if (body.contains("id")) return named.branch(body.at("id").get<std::string>());
-    const auto bus = [&](const char* key) {
-      return body.at(key).is_string() ? named.bus(body.at(key)) : bus_number(body, key);
-    };
     return site::BranchName{bus("bus"), bus("to_bus"), body.value("circuit", "")};
   };
   const auto from_slot = [&] {
@@ -69,8 +70,16 @@ site::Action action_of(const Json& body, const site::Site& site, Instant now) {
     return as_order(site, site::SetTap{from_slot(), branch(), value_or_null<double>(body.at("tap")),
                                        shift_deg ? std::optional(to_radians(*shift_deg)) : std::nullopt});
   }
+  if (action == "add_angle") {
+    allow_only(body, {"name", "bus", "to_bus"});
+    return adding_angle(site, site.slot_at(now), body.at("name"), bus("bus"), bus("to_bus"));
+  }
+  if (action == "remove_signal") {
+    allow_only(body, {"name"});
+    return removing_signal(site, body.at("name"));
+  }
   if (action != "drain" && action != "ban")
-    throw Error("action takes acknowledge, switch, tap, drain or ban");
+    throw Error("action takes acknowledge, switch, tap, add_angle, remove_signal, drain or ban");
   allow_only(body, {"concentrator", "on"});
   if (action == "drain") return site::SetDraining{body.at("concentrator"), body.value("on", true)};
   return site::SetBanned{body.at("concentrator"), body.value("on", true)};

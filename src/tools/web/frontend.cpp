@@ -10,7 +10,7 @@
 #include "gateway/sequencer.hpp"
 #include "operations/status.hpp"
 #include "site/groups.hpp"
-#include "site/history/history.hpp"
+#include "site/history/signals.hpp"
 #include "web/event_board.hpp"
 #include "web/incident_log.hpp"
 #include "web/incident_sampler.hpp"
@@ -18,6 +18,7 @@
 #include "web/onsets.hpp"
 #include "web/pages.hpp"
 #include "web/queries.hpp"
+#include "web/signals.hpp"
 #include "web/timeliness.hpp"
 #include "web/topology_queries.hpp"
 
@@ -82,6 +83,8 @@ class Frontend final : public node::Frontend {
                        if (!alive.expired()) board().take_provisional(entry);
                      });
                    });
+    metrics_ = &metrics;
+    measure_signals();
   }
 
   void on_request(const ExchangePtr& exchange) override {
@@ -93,7 +96,7 @@ class Frontend final : public node::Frontend {
   }
 
   void on_site(site::SitePtr site) override {
-    site_ = std::move(site);
+    const site::SitePtr before = std::exchange(site_, std::move(site));
     origins_ = Origins(*site_);
     incidents_text_.reset();
     // A change that is under way may have been taken, and gets its true answer. One that waits is refused in
@@ -108,6 +111,10 @@ class Frontend final : public node::Frontend {
     if (monitor_) monitor_->set_site(site_);
     for (Feed& feed : feeds_) feed.subscription.set_site(site_);
     close_streams_of_former_users();
+    if (signal_metrics_) signal_metrics_->set_site(site_);
+    if (before->history->signal_edits == site_->history->signal_edits) return;
+    measure_signals();
+    close_streams_of_changed_signals(before);
   }
 
   void on_cut_off(bool is_cut_off) override { is_cut_off_ = is_cut_off; }
@@ -204,6 +211,8 @@ class Frontend final : public node::Frontend {
   // The gateway's time has stepped back. A stream ends rather than go back with it.
   void restart_feeds() {
     feeds_.clear();
+    signal_metrics_.reset();
+    measure_signals();
     restart_monitor();
   }
 
@@ -211,6 +220,31 @@ class Frontend final : public node::Frontend {
     if (!monitor_) return;
     monitor_.reset();
     monitor();
+  }
+
+  // A relay would have to take in every cell for it.
+  void measure_signals() {
+    const site::NodeSpec* self = site_->find_node(name_);
+    if (metrics_ == nullptr || self == nullptr || self->relay || group_ != 0) return;
+    std::vector<grid::Signal> signals = site::signals_of(*site_);
+    if (signal_metrics_ && signal_metrics_->signals() == signals) return;
+    signal_metrics_.reset();
+    if (!signals.empty())
+      signal_metrics_.emplace(loop_, site_, tls_, options_for({}, {}), std::move(signals), *metrics_);
+  }
+
+  // A stream keeps the definitions that it began with, and other cells may be needed for the new ones.
+  void close_streams_of_changed_signals(const site::SitePtr& before) {
+    for (Feed& feed : feeds_) {
+      feed.streams.close_if([&](const net::HttpExchange& exchange) {
+        try {
+          const std::vector<std::string> names = Request{site_, {}, exchange.query}.list("signals");
+          return site::signals_named(*before, names) != site::signals_named(*site_, names);
+        } catch (const Error&) {
+          return true;
+        }
+      });
+    }
   }
 
   void close_streams_of_former_users() {
@@ -252,7 +286,7 @@ class Frontend final : public node::Frontend {
 
   void open_stream(const ExchangePtr& exchange, const Request& request) {
     request.allow_only({"buses", "areas", "cells", "every", "measurements", "corrections", "flows", "angles",
-                        "format", "from"});
+                        "signals", "format", "from"});
     const Slot present = site_->settings.rate.at_or_before(request.asked_at.value_or(wall_clock()));
     const Slot from_slot = request.has("from") ? site_->settings.rate.nearest(request.time("from")) : 0;
     if (request.has("from") && std::abs(present - from_slot) > site_->settings.rate.slots_in(resumed_within))
@@ -323,6 +357,7 @@ class Frontend final : public node::Frontend {
       return pool.submit(exchange, std::move(request), get_model);
     }
     if (call == "GET /api/v1/names") return models_.submit(exchange, std::move(request), get_names);
+    if (call == "GET /api/v1/signals") return models_.submit(exchange, std::move(request), get_signals);
     const bool as_tables = request.text("format") == "tables";
     if (call == "GET /api/v1/readings")
       return exports_.submit(exchange, std::move(request), as_tables ? get_reading_tables : get_readings);
@@ -457,6 +492,8 @@ class Frontend final : public node::Frontend {
   net::Timer sweep_{loop_, [this] { drop_idle_feeds(); }};
   std::vector<CellId> monitored_;
   std::optional<gateway::NodeSubscription> monitor_;
+  node::Metrics* metrics_ = nullptr;
+  std::optional<SignalMetrics> signal_metrics_;
 };
 
 }  // namespace

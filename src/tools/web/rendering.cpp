@@ -4,6 +4,7 @@
 #include "client/true_taps.hpp"
 #include "grid/cell_model.hpp"
 #include "grid/topology.hpp"
+#include "site/history/signals.hpp"
 
 namespace meridian::web {
 namespace {
@@ -60,12 +61,14 @@ Rendering::Rendering(const Request& request)
       binary_(request.text("format", "json") == "binary"),
       with_flows_(request.flag("flows")),
       angle_buses_(request.buses("angles")),
-      rate_(request.site->settings.rate) {
+      rate_(request.site->settings.rate),
+      meter_(site::signals_named(*request.site, request.list("signals"))) {
   for (const std::int32_t cell : request.numbers("cells", 1, grid::cells_max)) cells_.push_back(cell);
   if (!binary_ && request.text("format", "json") != "json") throw Error("format takes json or binary");
   if (angle_buses_.size() == 1)
     throw Error("angles takes a reference bus, then the buses to compare with it");
   if (binary_ && !angle_buses_.empty()) throw Error("angles needs format=json");
+  if (binary_ && !meter_.signals().empty()) throw Error("signals needs format=json");
   const Instant time = request.has("from")   ? request.time("from")
                        : request.has("time") ? request.time("time")
                                              : wall_clock();
@@ -93,6 +96,11 @@ void Rendering::adopt(const grid::ModelPtr& model) {
   model_ = model;
   selection_ = gateway::select_buses(filter_, *model, cells_);
   calculator_.reset();
+  signals_cells_.clear();
+  for (std::size_t at = 0; at < meter_.signals().size(); ++at) {
+    if (const auto& plan = meter_.plans_under(model)[at])
+      signals_cells_.insert(plan->cells.begin(), plan->cells.end());
+  }
   angle_rows_.clear();
   if (angle_buses_.empty()) return;
   const grid::Topology topology(model->network);
@@ -111,6 +119,7 @@ std::vector<CellId> Rendering::cells() const {
   }
   if (!angle_rows_.empty() && cells_.empty())
     needed = client::with_cells_between(*model_, angle_rows_, needed);
+  if (cells_.empty()) needed.insert(signals_cells_.begin(), signals_cells_.end());
   return needed.size() == map.count() ? std::vector<CellId>{} : std::vector(needed.begin(), needed.end());
 }
 
@@ -136,6 +145,7 @@ std::string Rendering::render(const client::Estimate& whole, const grid::ModelPt
   line.pop_back();
   if (with_flows_) line += R"(,"flows":)" + to_text(describe_flows(whole));
   if (!angle_rows_.empty()) line += R"(,"angles":)" + to_text(describe_angles(whole));
+  if (!meter_.signals().empty()) line += R"(,"signals":)" + meter_.describe(whole, model);
   return line + "}\n";
 }
 

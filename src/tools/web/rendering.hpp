@@ -1,8 +1,8 @@
 #pragma once
 
-#include "client/derived.hpp"
 #include "client/model_names.hpp"
 #include "client/record.hpp"
+#include "client/signal_meter.hpp"
 #include "gateway/delivery.hpp"
 #include "web/request.hpp"
 
@@ -84,7 +84,7 @@ struct Cells {
 // or as the binary feed's messages. One thread at a time.
 class Rendering {
  public:
-  // From the filter's parameters, `cells`, `format`, `flows` and `angles`. Throws Error.
+  // From the filter's parameters, `cells`, `format`, `flows`, `angles` and `signals`. Throws Error.
   explicit Rendering(const Request& request);
 
   [[nodiscard]] const wire::Filter& filter() const { return filter_; }
@@ -121,6 +121,8 @@ class Rendering {
   bool with_flows_;
   std::vector<std::int32_t> angle_buses_;  // The first is the reference.
   SlotRate rate_;
+  client::SignalMeter meter_;
+  std::set<CellId> signals_cells_;  // Under `model_`.
 
   grid::ModelPtr model_;
   client::ModelNames names_;

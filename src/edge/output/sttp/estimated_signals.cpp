@@ -13,7 +13,8 @@ EstimatedSignals::EstimatedSignals(const grid::ModelPtr& model, const Choice& ch
     : has_flows_(choice.flows),
       least_status_(choice.least_status),
       frames_per_second_(frames_per_second),
-      list_(list) {
+      list_(list),
+      meter_(choice.signals) {
   const grid::Topology topology(model->network);
   const grid::Captions captions(model->network);
   for (const std::int32_t number : choice.buses) {
@@ -27,6 +28,13 @@ EstimatedSignals::EstimatedSignals(const grid::ModelPtr& model, const Choice& ch
                          {sttp::Kind::analog, 1, ":SIGMA", "Its standard error in per unit"},
                          {sttp::Kind::analog, 2, ":BOUND",
                           "The most that forged readings can move it, in per unit"}}});
+  }
+  for (const grid::Signal& signal : choice.signals) {
+    named_values_.push_back(add(
+        {.acronym = "SIGNAL_" + grid::tag_of(signal.name),
+         .name = signal.name,
+         .signals = {{sttp::Kind::calculated, 1, signal.kind == grid::SignalKind::angle ? ":DEG" : ":MW",
+                      fmt::format("Estimated {} in {}", to_string(signal.kind), unit_of(signal.kind))}}}));
   }
   adopt(model);
 }
@@ -101,6 +109,8 @@ std::vector<sttp::Value> EstimatedSignals::values_of(const client::Estimate& est
          {std::abs(state.voltage_pu) * found->second.base_volts, to_degrees(std::arg(state.voltage_pu)),
           state.sigma_pu, state.bound_pu});
   }
+  for (std::size_t at = 0; const auto& [status, value] : meter_.read(estimate, model))
+    fill(std::span(values).subspan(named_values_[at++]), status, {value});
   if (!calculator_) return values;
   const client::FlowColumns flows = calculator_->flows(estimate);
   for (const auto& [index, first_value] : branches_) {

@@ -2,6 +2,7 @@
 
 #include <charconv>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "devices/sttp/partner_tls.hpp"
 #include "output/choices.hpp"
@@ -55,7 +56,8 @@ std::vector<Partner> read_partners(const site::Site& site) {
                        port = table.column("port"), status_port = table.column("status_port"),
                        stations = table.column("stations"), buses = table.column("buses"),
                        flows = table.column("flows"), least = table.column("status"),
-                       rate = table.column("rate"), wait = table.column("wait_ms");
+                       rate = table.column("rate"), wait = table.column("wait_ms"),
+                       signals = table.column("signals");
   const int site_rate = site.settings.rate.per_second;
   std::vector<Partner> partners;
   std::set<std::pair<std::string, int>> ports;
@@ -81,8 +83,10 @@ std::vector<Partner> read_partners(const site::Site& site) {
     contents.frames_per_second =
         table.has(rate) ? static_cast<int>(table.integer(rate, 1, site_rate)) : site_rate;
     contents.wait = table.has(wait) ? table.integer(wait, 1, 10'000) * 1ms : 0ms;
-    if (contents.stations.empty() && contents.estimated.buses.empty())
-      table.fail("a partner needs stations, buses or both");
+    std::istringstream names{std::string(table.text(signals))};
+    for (std::string one; std::getline(names >> std::ws, one, ',');) partner.signals.push_back(one);
+    if (contents.stations.empty() && contents.estimated.buses.empty() && partner.signals.empty())
+      table.fail("a partner needs stations, buses or signals");
     if (site_rate % contents.frames_per_second != 0)
       table.fail_cell(rate, fmt::format("a divisor of {}", site_rate));
     try {

@@ -12,6 +12,7 @@ struct Partner {
   net::Address address;           // Of its stream, as the site's own machines know it.
   std::uint16_t status_port = 0;  // There the site's users may ask for the stream's health.
   SttpStream::Contents contents;
+  std::vector<std::string> signals{};  // Only its own stream looks them up, so a wrong name stops no other.
 };
 
 // None if the site has no such file. Throws Error.

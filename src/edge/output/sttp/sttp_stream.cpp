@@ -21,16 +21,18 @@ SttpStream::SttpStream(net::Loop& loop, const site::SitePtr& site, const Content
   const EstimatedSignals::Choice& choice = contents.estimated;
   if (choice.flows && choice.buses.size() < 2)
     throw Error("flows are those between the chosen buses, so choose both ends of each branch");
-  if (choice.buses.empty()) return;
+  if (choice.is_empty()) return;
   require_base_voltages(*site, *site->ready_model_at(wall_clock()), choice.buses);
+  const bool needs_all = choice.flows || !choice.signals.empty();
   const wire::Filter filter{
-      .all_buses = choice.flows,
-      .buses = choice.flows ? std::vector<std::int32_t>{} : choice.buses,
+      .all_buses = needs_all,
+      .buses = needs_all ? std::vector<std::int32_t>{} : choice.buses,
       .every = static_cast<std::uint32_t>(site->settings.rate.per_second / contents.frames_per_second),
-      .findings = choice.flows};
+      .findings = needs_all};
   const auto on_estimate = [this](const client::Estimate& estimate) {
     const grid::ModelPtr model = rows_.site()->find_model(estimate.model, estimate.slot);
     has_estimates_ = model != nullptr;
+    estimated_.follow(*rows_.site());
     publish(estimated_.values_of(estimate, model));
   };
   const auto on_skip = [this](const client::Skipped& skipped) {

@@ -6,6 +6,8 @@
 
 #include "base/time_limits.hpp"
 #include "site/history/rivals.hpp"
+#include "site/history/signals.hpp"
+#include "tables/text.hpp"
 #include "trust/hex.hpp"
 
 namespace meridian::site {
@@ -143,6 +145,17 @@ struct Describer {
   std::string operator()(const SetLimits& action) const {
     return "set the alarm limits to the table " + abbreviate(sha256(as_bytes(action.table)));
   }
+  std::string operator()(const EditSignals& action) const {
+    try {
+      const SignalEdit edit = SignalEdit::of(action);
+      std::vector<std::string> parts;
+      for (const grid::Signal& signal : edit.put) parts.push_back("define " + tables::excerpt(signal.name));
+      for (const std::string& name : edit.removed) parts.push_back("remove " + tables::excerpt(name));
+      return fmt::format("edit the signals: {}", fmt::join(parts, ", "));
+    } catch (const Error&) {
+      return "edit the signals";
+    }
+  }
   std::string operator()(const SetHold& action) const {
     return fmt::format("hold {} to {} as {}", time(action.hold.from_slot), time(action.hold.until_slot),
                        action.hold.name);
@@ -209,7 +222,7 @@ Role role_needed(const Action& action) {
       []<class T>(const T&) {
         constexpr bool routine =
             is_one_of<T, SetSwitch, SetTap, OrderSwitch, OrderTap, OrderDevice, ActivateModel, SetDraining,
-                      SetBanned, AcknowledgeIncident, SetHold, EndModelChange, SetLimits>;
+                      SetBanned, AcknowledgeIncident, SetHold, EndModelChange, SetLimits, EditSignals>;
         return routine ? Role::operator_ : Role::administrator;
       },
       action);
@@ -218,7 +231,7 @@ Role role_needed(const Action& action) {
 Release release_needed(const Action& action) {
   return std::visit(
       []<class T>(const T&) {
-        if (is_one_of<T, Readmit>) return Release::v0_6;
+        if (is_one_of<T, Readmit, EditSignals>) return Release::v0_6;
         if (is_one_of<T, SetLimits>) return Release::v0_5;
         return is_one_of<T, FoundGroup, KeepByGroup, PartGroups, JoinGroup, OrderSwitch, OrderTap,
                          OrderDevice, AllowReports, RemoveHolder, ReleaseSpan, SetRetention, SetKindRetention>

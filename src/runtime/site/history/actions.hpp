@@ -325,13 +325,21 @@ struct Readmit {
   MERIDIAN_FIELDS()
 };
 
-// alarms.csv, in place of the table before. It is stored as a run of these, each with one part of the text,
-// which a Change joins again.
-struct SetLimits {
-  static constexpr std::uint8_t kind = 70;
+// It is stored as a run of actions, each with one part of the table, which a Change joins again.
+struct LongAction {
   static constexpr std::size_t part_bytes = 119, bytes_max = 900 << 10;
   std::string table;
   MERIDIAN_FIELDS(table)
+};
+
+// alarms.csv, in place of the table before.
+struct SetLimits : LongAction {
+  static constexpr std::uint8_t kind = 70;
+};
+
+// Its table is an encoded SignalEdit: see signals.hpp.
+struct EditSignals : LongAction {
+  static constexpr std::uint8_t kind = 71;
 };
 
 using Action =
@@ -341,7 +349,7 @@ using Action =
                  NoteAuthority, JoinCell, FinishUpgrade, EndModelChange, RemoveHolder, NoteRemovals,
                  ReleaseSpan, SetRetention, SetKindRetention, FoundGroup, KeepByGroup, PartGroups, JoinGroup,
                  OrderSwitch, OrderTap, OrderDevice, AllowReports, BeginEpoch, KeepChanges, KeepCertificates,
-                 SuspendCertificates, Readmit, SetLimits>;
+                 SuspendCertificates, Readmit, SetLimits, EditSignals>;
 
 // The name of a holder's file, as Site::credential_of takes it.
 inline std::string holder_name(const Identity& identity) {

@@ -6,6 +6,7 @@
 
 #include "grid/topology.hpp"
 #include "site/history/history.hpp"
+#include "site/history/signals.hpp"
 #include "site/retention.hpp"
 
 namespace meridian::site {
@@ -114,6 +115,15 @@ class Judge {
   void operator()(const SetLimits& action) const {
     require(action.table.size() <= SetLimits::bytes_max, "a table of limits may have {} KB",
             SetLimits::bytes_max >> 10);
+  }
+  void operator()(const EditSignals& action) const {
+    require(action.table.size() <= EditSignals::bytes_max, "an edit of the signals may have {} KB",
+            EditSignals::bytes_max >> 10);
+    std::vector<grid::Signal> signals = signals_of(site_);
+    const std::size_t before = signals.size();
+    SignalEdit::of(action).apply_to(signals);
+    require(signals.size() <= std::max(before, grid::signals_max), "a site may have {} signals",
+            grid::signals_max);
   }
   void operator()(const auto& /*other*/) const {}
 

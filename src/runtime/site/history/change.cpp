@@ -73,12 +73,16 @@ Change::Change(Bytes bytes) : record(std::move(bytes)) {
   if (by.note.size() > note_bytes_max) throw Malformed("a note is longer than {} bytes", note_bytes_max);
   for (const ByteView stored : body.actions) {
     Action action = decode_action(stored, by.signer.role);
-    auto* whole = actions.empty() ? nullptr : std::get_if<SetLimits>(&actions.back());
-    if (const auto* part = std::get_if<SetLimits>(&action); part != nullptr && whole != nullptr) {
-      whole->table += part->table;
-    } else {
-      actions.push_back(std::move(action));
-    }
+    const auto joins_the_last = [&]<class T>(const T& part) {
+      if constexpr (std::derived_from<T, LongAction>) {
+        if (auto* whole = actions.empty() ? nullptr : std::get_if<T>(&actions.back())) {
+          whole->table += part.table;
+          return true;
+        }
+      }
+      return false;
+    };
+    if (!std::visit(joins_the_last, action)) actions.push_back(std::move(action));
   }
   certificate = envelope.certificate;
   signature = envelope.signature;
@@ -94,12 +98,15 @@ bool only_revokes(const Change& change) {
 ChangePtr make_change(const Authorship& by, const std::vector<Action>& actions, const trust::Holder* holder) {
   std::vector<Bytes> encoded;
   for (const Action& action : actions) {
-    if (const auto* limits = std::get_if<SetLimits>(&action)) {
-      for (std::size_t at = 0; at < limits->table.size(); at += SetLimits::part_bytes)
-        encoded.push_back(encode_action(SetLimits{limits->table.substr(at, SetLimits::part_bytes)}));
-    } else {
-      encoded.push_back(encode_action(action));
-    }
+    const auto add_parts = [&]<class T>(const T& whole) {
+      if constexpr (std::derived_from<T, LongAction>) {
+        for (std::size_t at = 0; at < whole.table.size(); at += T::part_bytes)
+          encoded.push_back(encode_action(T{{whole.table.substr(at, T::part_bytes)}}));
+      } else {
+        encoded.push_back(encode_action(action));
+      }
+    };
+    std::visit(add_parts, action);
   }
   const Bytes body = encode(Body{.by = by, .actions = {encoded.begin(), encoded.end()}});
   const Bytes certificate = holder != nullptr ? holder->certificate_der() : Bytes{};

@@ -43,6 +43,7 @@ class Fold {
       if (!site_.allows(release_needed(action))) continue;
       std::visit([&](const auto& chosen) { apply(chosen); }, action);
       if (std::holds_alternative<SetLimits>(action)) history_.limits = change;
+      if (std::holds_alternative<EditSignals>(action)) history_.signal_edits.push_back(change);
       if (const auto* acknowledgement = std::get_if<AcknowledgeIncident>(&action)) {
         history_.acknowledged_incidents.emplace(acknowledgement->incident, change);
       }

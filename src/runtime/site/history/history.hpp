@@ -32,6 +32,7 @@ struct History {
   std::map<std::string, std::uint32_t> removals;  // How many RemoveHolder each name has had.
   std::map<std::string, ChangePtr> acknowledged_incidents;
   ChangePtr limits;                           // The last with a SetLimits, if there is one.
+  std::vector<ChangePtr> signal_edits;        // Those with an EditSignals, in order.
   std::vector<NoteCertificate> certificates;  // Issued since `init`, oldest first.
   std::optional<std::size_t> certificates_before_new_authority;  // While older ones are still trusted.
   std::vector<std::string> revoked_gateway_serials;

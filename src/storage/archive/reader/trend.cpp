@@ -1,6 +1,7 @@
 #include "archive/reader/trend.hpp"
 
 #include "archive/reader/dues.hpp"
+#include "archive/reader/signal_trend.hpp"
 #include "archive/summaries/messages.hpp"
 #include "archive/summaries/summary_reader.hpp"
 #include "grid/base_values.hpp"
@@ -20,7 +21,7 @@ Intervals choose_intervals(const site::Site& site, const TrendQuery& query, Slot
   const grid::Model& model = *site.ready_model_at(from);
   const bool needs_summaries =
       lacks_blocks ||
-      (!query.buses.empty() &&
+      (query.has_estimates() &&
        (until - from) * std::ssize(model.network.buses) / model.cells.count() > unsummarized_bus_values_max);
   const bool gains_little = until - from < 2 * window_slots || 2 * step < window_slots;
   if (from == until || (gains_little && !needs_summaries)) return {from, step};
@@ -95,6 +96,7 @@ void add_names(const site::Site& site, SlotRange range, Trend& trend) {
   std::ignore = site.any_model_between(range.from, range.until, [&](const grid::Model& model) {
     const grid::Captions captions(model.network);
     for (TrendSeries& series : trend.series) {
+      if (series.is_signal) continue;
       const grid::StationIndex station = model.find_station(series.station);
       const std::string_view name = series.bus    ? captions.bus_name(*series.bus)
                                     : station < 0 ? std::string_view()
@@ -107,9 +109,12 @@ void add_names(const site::Site& site, SlotRange range, Trend& trend) {
 
 void add_series(Trend& trend, const TrendSeries& label, std::span<const Sums> intervals,
                 std::span<const std::int64_t> due) {
-  const bool is_frequency = !label.bus && label.channel.empty();
-  for (const Quantity quantity : {Quantity::magnitude, Quantity::angle, Quantity::frequency}) {
-    if (is_frequency != (quantity == Quantity::frequency)) continue;
+  const bool is_estimated = label.bus || label.is_signal;
+  const std::vector<Quantity> quantities = label.is_signal ? std::vector{label.quantity}
+                                           : !label.bus && label.channel.empty()
+                                               ? std::vector{Quantity::frequency}
+                                               : std::vector{Quantity::magnitude, Quantity::angle};
+  for (const Quantity quantity : quantities) {
     TrendSeries& series = trend.series.emplace_back(label);
     series.quantity = quantity;
     series.points.resize(intervals.size());
@@ -117,8 +122,8 @@ void add_series(Trend& trend, const TrendSeries& label, std::span<const Sums> in
       const Sums& sums = intervals[at];
       TrendPoint& point = series.points[at];
       point.count = sums.count;
-      (label.bus ? std::tie(point.unobservable, point.contested, point.unchecked)
-                 : std::tie(point.left_out, point.late, point.unconfirmed)) =
+      (is_estimated ? std::tie(point.unobservable, point.contested, point.unchecked)
+                    : std::tie(point.left_out, point.late, point.unconfirmed)) =
           std::tuple(sums.left_out, sums.marked[0], sums.marked[1]);
       point.unlisted = sums.marked[2];
       point.missing = due[at] - std::min<std::uint64_t>(due[at], sums.count + sums.left_out);
@@ -195,6 +200,25 @@ struct TrendRead {
     }
   }
 
+  [[nodiscard]] std::vector<std::int64_t> estimates_due() const {
+    std::vector<std::int64_t> due(points);
+    for (std::int64_t at = 0; at < points; ++at) {
+      const Slot from = std::max({intervals.start_of(at), query.range.from, site_began});
+      due[at] = std::max<Slot>(std::min(intervals.start_of(at + 1), due_until) - from, 0);
+    }
+    return due;
+  }
+
+  void add_signals(const SignalTrend& signals) {
+    const auto sums = signals.read(reader, wait, query.range, intervals, points, trend.completeness);
+    const std::vector<std::int64_t> due = estimates_due();
+    for (std::size_t at = 0; at < sums.size(); ++at) {
+      const grid::Signal& signal = query.signals[at];
+      const Quantity quantity = signal.kind == grid::SignalKind::angle ? Quantity::angle : Quantity::power;
+      add_series(trend, {.quantity = quantity, .name = signal.name, .is_signal = true}, sums[at], due);
+    }
+  }
+
   void add_buses(const std::map<CellId, std::set<std::int32_t>>& cells) {
     std::map<Subject, std::vector<Sums>> buses;
     const auto sums_of = [&](Subject bus) -> auto& { return buses.try_emplace(bus, points).first->second; };
@@ -203,11 +227,7 @@ struct TrendRead {
     };
     for (const auto& [cell, own] : cells)
       trend.completeness.add(read_bus_summaries(reader, wait, query.range, cell, own, intervals, visit));
-    std::vector<std::int64_t> due(points);
-    for (std::int64_t at = 0; at < points; ++at) {
-      const Slot from = std::max({intervals.start_of(at), query.range.from, site_began});
-      due[at] = std::max<Slot>(std::min(intervals.start_of(at + 1), due_until) - from, 0);
-    }
+    const std::vector<std::int64_t> due = estimates_due();
     for (const auto& [bus, base] : bus_bases(*reader.site(), query)) {
       for (Sums& sums : sums_of(bus)) sums = scaled(sums, base);
     }
@@ -219,7 +239,7 @@ struct TrendRead {
 }  // namespace
 
 std::string_view to_string(Quantity quantity) {
-  constexpr std::array<std::string_view, 3> names{"magnitude", "angle", "frequency"};
+  constexpr std::array<std::string_view, 4> names{"magnitude", "angle", "frequency", "power"};
   return names.at(static_cast<std::size_t>(quantity));
 }
 
@@ -233,8 +253,9 @@ Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points,
                                          const std::string& name) { return frequency.wants(name); });
   validate(site, of_phasors);
   const auto cells = buses_by_cell(site, query);
+  const SignalTrend signals(site, query.signals, query.range);
 
-  const bool has_readings = query.buses.empty() || !query.stations.empty() || !query.channels.empty();
+  const bool has_readings = !query.has_estimates() || !query.stations.empty() || !query.channels.empty();
   const Intervals finest = choose_intervals(site, query, static_cast<Slot>(points), false);
   const WindowSet cut = finest.origin % window_slots == 0 && finest.step % window_slots == 0
                             ? windows_cut_by(query.range)
@@ -243,15 +264,16 @@ Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points,
   VouchingWait wait;
   WindowSet deleted = has_readings ? only_summarized(reader, wait, query, cut) : WindowSet{};
   for (const auto& [cell, buses] : cells) deleted.add(only_summarized(reader, wait, cell, cut));
+  for (const auto& [cell, buses] : signals.cells()) deleted.add(only_summarized(reader, wait, cell, cut));
   query.range = with_whole(deleted, query.range);
   const Intervals intervals = choose_intervals(site, query, static_cast<Slot>(points), !deleted.empty());
   const Slot count = divide_up(std::max<Slot>(query.range.until - intervals.origin, 1), intervals.step);
   const auto channels =
       has_readings ? wanted_channels(site, query) : decltype(wanted_channels(site, query)){};
-  const std::size_t series = channels.size() + query.buses.size();
+  const std::size_t series = channels.size() + query.buses.size() + query.signals.size();
   if (series * count > trend_cells_max) {
     throw Error("{} {} of {} points are more than {} in all: ask for fewer", series,
-                query.buses.empty() ? "channels" : "channels and buses", count, trend_cells_max);
+                query.has_estimates() ? "channels and buses" : "channels", count, trend_cells_max);
   }
   if (admit) admit(series * count);
 
@@ -261,6 +283,7 @@ Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points,
   TrendRead read{reader, wait, query, intervals, count};
   if (has_readings) read.add_readings(channels);
   read.add_buses(cells);
+  if (!query.signals.empty()) read.add_signals(signals);
   add_names(site, query.range, read.trend);
   return std::move(read.trend);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/reader/scan.hpp"
+#include "grid/signals.hpp"
 
 namespace meridian::archive {
 
@@ -19,7 +20,7 @@ struct TrendPoint {
   std::uint64_t unlisted = 0;  // Of the readings counted. They came only by an unlisted path.
 };
 
-enum class Quantity : std::uint8_t { magnitude, angle, frequency };  // Per unit, degrees, hertz.
+enum class Quantity : std::uint8_t { magnitude, angle, frequency, power };  // Per unit, degrees, hertz, MW.
 std::string_view to_string(Quantity quantity);
 
 // An angle's mean is taken around the circle; its extremes are of values from -180 to 180.
@@ -30,20 +31,24 @@ struct TrendSeries {
   std::vector<TrendPoint> points;
   std::optional<std::int32_t> bus{};  // In place of a station and channel.
   std::string name{};                 // The station's or bus's, in the span's last model that has it.
+  bool is_signal = false;             // Then it has only a name, and counts as a bus has them.
 };
 
 struct Trend : QueryResult {
   Slot from_slot = 0;  // Point i starts at from_slot + i * slots_per_point, which may be before the span.
   Slot slots_per_point = 1;
-  std::vector<TrendSeries> series;  // By station, channel and quantity; then by bus.
+  std::vector<TrendSeries> series;  // By station, channel and quantity; then by bus; then the signals.
 };
 
 constexpr std::size_t trend_points_max = 100'000;
 constexpr std::size_t trend_cells_max = 2'000'000;  // Points times channels and buses.
 
 struct TrendQuery : Query {
-  std::set<std::int32_t> buses{};  // With any, it has readings only if it names stations or channels.
-  std::optional<Slot> present{};   // Nothing is missing from here on.
+  std::set<std::int32_t> buses{};       // With any, it has readings only if it names stations or channels.
+  std::optional<Slot> present{};        // Nothing is missing from here on.
+  std::vector<grid::Signal> signals{};  // The same goes for these as for buses.
+
+  [[nodiscard]] bool has_estimates() const { return !buses.empty() || !signals.empty(); }
 };
 
 // At most `points` intervals of equal length, of which the first and last are cut to the span. Long ones are

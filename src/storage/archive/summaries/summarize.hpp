@@ -5,6 +5,7 @@
 
 #include "archive/reader/scan.hpp"
 #include "archive/summaries/summary.hpp"
+#include "grid/signals.hpp"
 
 namespace meridian::archive {
 
@@ -26,10 +27,11 @@ enum class Detail : std::uint8_t { arrivals, signals_too };
 QueryResult summarize_frames(ArchiveReader& reader, const Query& query, Detail detail, Intervals intervals,
                              const OnSummary& visit);
 
-// By the last version of each timestamp. No buses means all of the cell's own.
+// By the last version of each timestamp. No buses means all of the cell's own. A signal is summarised for
+// the timestamps at which it lies within the cell.
 Completeness summarize_estimates(ArchiveReader& reader, SlotRange range, CellId cell,
                                  const std::set<std::int32_t>& buses, Intervals intervals,
-                                 const OnSummary& visit);
+                                 const OnSummary& visit, std::span<const grid::Signal> signals = {});
 
 constexpr const char* model_unknown_doubt = "the site's history lacks the model of some estimates";
 

@@ -1,5 +1,5 @@
 #include "archive/bus_picker.hpp"
-#include "archive/summaries/summarize.hpp"
+#include "archive/summaries/summarize_signals.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -15,19 +15,8 @@ class BusSummaries {
       plan_ = plan;
       sums_.resize(plan->own_count);
     }
-    for (std::size_t row = 0; row < sums_.size(); ++row) {
-      using enum estimation::BusStatus;
-      Sums& sums = sums_[row];
-      const estimation::BusStatus status = buses.status_at(row);
-      ++(status == unobservable ? sums.left_out : sums.count);
-      if (status == unobservable) continue;
-      if (status == contested || status == unchecked) ++sums.marked[status == contested ? 0 : 1];
-      const double magnitude_pu = buses.magnitude_pu[row], angle_deg = buses.angle_deg[row];
-      sums.magnitudes += magnitude_pu;
-      sums.magnitude.widen({magnitude_pu, magnitude_pu});
-      sums.directions += std::polar(1.0F, static_cast<float>(to_radians(angle_deg)));
-      sums.angle_deg.widen({angle_deg, angle_deg});
-    }
+    for (std::size_t row = 0; row < sums_.size(); ++row)
+      count_value(sums_[row], buses.status_at(row), buses.magnitude_pu[row], buses.angle_deg[row]);
   }
 
   void finish() {
@@ -51,24 +40,28 @@ class BusSummaries {
 
 Completeness summarize_estimates(ArchiveReader& reader, SlotRange range, CellId cell,
                                  const std::set<std::int32_t>& buses, Intervals intervals,
-                                 const OnSummary& visit) {
+                                 const OnSummary& visit, std::span<const grid::Signal> signals) {
   const site::Site& site = *reader.site();
   const Picks picks{.buses = {buses.begin(), buses.end()}, .all_buses = buses.empty()};
   BusPicker picker(picks);
   BusSummaries summaries(intervals, visit);
+  const std::vector<grid::Signal> own = signals_within(cell, signals, site, range);
+  SignalSummaries of_signals(site, own, cell, intervals, visit);
   bool are_all_read = true;
   const auto add_last_version = [&](const Block& block) {
     try {
       const Item item = block[block.size() - 1];
       const auto [estimate, plan] = picker.read(site, cell, item, site::Search::thorough);
       plan ? summaries.add(item.slot, estimate.buses, plan) : void(are_all_read = false);
+      if (plan && !own.empty()) are_all_read &= of_signals.add(item);
     } catch (const Malformed&) {
       are_all_read = false;
     }
   };
-  Completeness completeness =
-      reader.read_estimate_blocks(range, add_last_version, {cell}, picks.all_buses ? nullptr : &picks);
+  Completeness completeness = reader.read_estimate_blocks(range, add_last_version, {cell},
+                                                          picks.all_buses || !own.empty() ? nullptr : &picks);
   summaries.finish();
+  of_signals.finish();
   if (!are_all_read) completeness.doubts.insert(model_unknown_doubt);
   return completeness;
 }

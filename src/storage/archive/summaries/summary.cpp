@@ -8,6 +8,8 @@ namespace {
 // Added to the size of a signal's name. Few signals have a third mark, and none had before release 0.6.
 constexpr std::uint64_t has_third_mark = std::uint64_t{1} << 32;
 
+bool is_of_arrivals(Subject subject) { return subject >= first_arrivals && subject < first_named; }
+
 auto counts_in(auto& arrivals) {
   return std::array{&arrivals.present,        &arrivals.unusable,   &arrivals.conflicts,
                     &arrivals.forged,         &arrivals.readings,   &arrivals.unverified,
@@ -138,7 +140,7 @@ std::uint64_t Summary::items() const {
 Bytes encode_summary(Subject subject, const Summary& summary) {
   Bytes out;
   out.reserve(64 * (summary.signals.size() + 2));
-  if (subject >= first_arrivals) write_arrivals(out, summary.arrivals);
+  if (is_of_arrivals(subject)) write_arrivals(out, summary.arrivals);
   for (const SignalSums& signal : summary.signals) write_signal(out, signal);
   return out;
 }
@@ -146,7 +148,7 @@ Bytes encode_summary(Subject subject, const Summary& summary) {
 Summary decode_summary(Subject subject, ByteView bytes) {
   Summary summary;
   Reader in(bytes);
-  if (subject >= first_arrivals) read_arrivals(in, summary.arrivals);
+  if (is_of_arrivals(subject)) read_arrivals(in, summary.arrivals);
   while (!in.done()) summary.signals.push_back(read_signal(in));
   return summary;
 }

@@ -59,9 +59,11 @@ struct Arrivals {
   void append(const Stretch& later, SlotRate rate);
 };
 
-// A bus's number or a station's id, for its signals; or `arrivals_of` a station.
+// A bus's number or a station's id, for its signals; `arrivals_of` a station; or one of the site's named
+// signals, from `first_named` on.
 using Subject = std::uint32_t;
 constexpr Subject first_arrivals = Subject{1} << 31;
+constexpr Subject first_named = Subject{3} << 30;
 constexpr Subject arrivals_of(StationId station) { return first_arrivals + station; }
 
 struct Summary {

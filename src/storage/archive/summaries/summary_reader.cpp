@@ -4,6 +4,7 @@
 
 #include "archive/quorum.hpp"
 #include "archive/summaries/currency.hpp"
+#include "archive/summaries/summarize_signals.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -250,15 +251,18 @@ QueryResult read_frame_summaries(ArchiveReader& reader, VouchingWait& wait, cons
 
 Completeness read_bus_summaries(ArchiveReader& reader, VouchingWait& wait, SlotRange range, CellId cell,
                                 const std::set<std::int32_t>& buses, Intervals intervals,
-                                const OnSummary& visit) {
+                                const OnSummary& visit, std::span<const grid::Signal> signals) {
+  std::set<Subject> subjects(buses.begin(), buses.end());
+  for (const grid::Signal& signal : signals) subjects.insert(SignalKey(signal).subject);
   Completeness completeness;
   PatientJudge judge(reader, wait);
   const auto summarize = [&](SlotRange part) {
-    completeness.add(summarize_estimates(reader, part, cell, buses, intervals, visit));
+    completeness.add(summarize_estimates(reader, part, cell, buses, intervals, visit, signals));
   };
   for (const Family family : Family::all_of_cell(cell, *reader.site())) {
     const auto [from, until] = FamilyHome(family, *reader.site()).windows;
-    FamilyRead(reader, family, {buses.begin(), buses.end()}, std::ssize(buses), intervals, visit, summarize)
+    FamilyRead(reader, family, {subjects.begin(), subjects.end()}, std::ssize(subjects), intervals, visit,
+               summarize)
         .run({std::max(range.from, first_slot_of(from)), std::min(range.until, first_slot_of(until))}, judge,
              completeness);
   }

@@ -29,7 +29,7 @@ QueryResult read_frame_summaries(ArchiveReader& reader, VouchingWait& wait, cons
 
 Completeness read_bus_summaries(ArchiveReader& reader, VouchingWait& wait, SlotRange range, CellId cell,
                                 const std::set<std::int32_t>& buses, Intervals intervals,
-                                const OnSummary& visit);
+                                const OnSummary& visit, std::span<const grid::Signal> signals = {});
 
 constexpr const char* restored_gap_doubt =
     "the site was restored from a backup, so it is unknown whether frames that are missing here had been "

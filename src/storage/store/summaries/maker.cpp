@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "archive/summaries/summarize.hpp"
+#include "site/history/signals.hpp"
 
 namespace meridian::store {
 namespace {
@@ -146,6 +147,9 @@ bool SummaryMaker::make(WindowSpan span, Purpose purpose) {
     }
     // What has since been lost or deleted stays in the summary.
     for (auto& [subject, summary] : before[window]) {
+      // A signal that has been removed meanwhile would keep its doubted figures under a label with no doubt.
+      if (subject >= archive::first_named && earlier->is_doubted && !is_expired && completeness.complete())
+        continue;
       const auto [found, is_unread] = sheet.try_emplace(subject);
       if (!is_unread && !is_expired && completeness.complete()) continue;
       const std::uint64_t unverified =
@@ -173,7 +177,8 @@ SummaryMaker::Read SummaryMaker::read(WindowSpan span, const std::map<Window, He
     if (std::ranges::all_of(holdings, [](const auto& one) { return one.second.blocks.empty(); }) &&
         !site.any_model_between(range.from, range.until, has_cell))
       return read;
-    read.completeness = archive::summarize_estimates(reader_, range, family_.cell(), {}, {}, visit);
+    read.completeness =
+        archive::summarize_estimates(reader_, range, family_.cell(), {}, {}, visit, site::signals_of(site));
     return read;
   }
 
@@ -222,7 +227,8 @@ LabelledTable SummaryMaker::label(Window window, const archive::Sheet& sheet, co
     no_ban_matters &=
         summary.arrivals.unusable == 0 && summary.arrivals.conflicts == 0 &&
         std::ranges::all_of(summary.signals, [](const auto& signal) { return signal.sums.marked[0] == 0; });
-    label.edition.items += summary.items();
+    // A stalled maker that knows more signals must not pass for one that has read more.
+    if (subject < archive::first_named) label.edition.items += summary.items();
     label.has_refusals |= summary.arrivals.bad_signatures > 0;
   }
   std::set<std::uint64_t> sources;
