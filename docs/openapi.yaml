@@ -46,6 +46,7 @@ paths:
         - $ref: "#/components/parameters/measurements"
         - $ref: "#/components/parameters/flows"
         - $ref: "#/components/parameters/angles"
+        - $ref: "#/components/parameters/signals"
         - $ref: "#/components/parameters/format"
         - name: from
           in: query
@@ -171,6 +172,31 @@ paths:
                   buses: {type: array, items: {type: object, required: [bus, name, kv]}}
                   stations: {type: array, items: {type: object, required: [station, name]}}
         default: {$ref: "#/components/responses/error"}
+  /signals:
+    get:
+      summary: The site's named signals, as docs/use/signals.md describes
+      responses:
+        "200":
+          description: Each has its inputs in today's model. One whose equipment that model lacks has no cells.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [signals]
+                properties:
+                  signals:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, kind, unit, cells]
+                      properties:
+                        kind: {type: string, enum: [angle, interface, injection, interchange]}
+                        cells: {type: array, items: {type: integer}}
+                        bus: {type: integer}
+                        to_bus: {type: integer}
+                        area: {type: integer}
+                        branches: {type: array, items: {type: object, required: [bus, to_bus, circuit]}}
+        default: {$ref: "#/components/responses/error"}
   /status:
     get:
       summary: Every node's health, as `meridian status --json` gives it, up to 3 s old
@@ -200,6 +226,7 @@ paths:
         - $ref: "#/components/parameters/measurements"
         - $ref: "#/components/parameters/flows"
         - $ref: "#/components/parameters/angles"
+        - $ref: "#/components/parameters/signals"
         - name: format
           in: query
           description: tables takes only from, to, buses, quantities and corrections, and has no limit of 3,600 timestamps.
@@ -252,10 +279,11 @@ paths:
         - $ref: "#/components/parameters/channels"
         - $ref: "#/components/parameters/units"
         - {name: buses, in: query, description: Bus numbers or names. Readings then come only if they are named too., schema: {type: string}}
+        - $ref: "#/components/parameters/signals"
         - {name: points, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 600}}
       responses:
         "200":
-          description: Magnitudes are in the units asked for, angles in degrees and frequencies in hertz.
+          description: Magnitudes are in the units asked for, angles in degrees, frequencies in hertz and power in MW.
           content:
             application/json:
               schema:
@@ -269,13 +297,14 @@ paths:
                     type: array
                     items:
                       type: object
-                      description: It has a bus and the last three counts, or a station, a channel and the four before.
+                      description: It has a bus or a signal and the last three counts, or a station, a channel and the four before.
                       required: [quantity, minimum, mean, maximum, count, missing]
                       properties:
                         bus: {type: integer}
                         station: {type: integer}
                         channel: {type: string, description: Empty for the station's frequency.}
-                        quantity: {type: string, enum: [magnitude, angle, frequency]}
+                        signal: {type: string}
+                        quantity: {type: string, enum: [magnitude, angle, frequency, power]}
                         minimum: {$ref: "#/components/schemas/points"}
                         mean: {$ref: "#/components/schemas/points"}
                         maximum: {$ref: "#/components/schemas/points"}
@@ -393,12 +422,13 @@ paths:
               type: object
               required: [action]
               properties:
-                action: {type: string, enum: [acknowledge, switch, tap, drain, ban]}
+                action: {type: string, enum: [acknowledge, switch, tap, add_angle, remove_signal, drain, ban]}
                 note: {type: string}
                 incident: {type: string, description: "acknowledge: the incident's id."}
                 event: {type: string, description: "acknowledge: an event's id, in place of that."}
                 id: {type: string, description: "switch: a switch's mRID or name, in place of a branch."}
-                bus: {type: integer, description: "switch and tap: one end of the branch."}
+                bus: {type: integer, description: "switch and tap: one end of the branch. add_angle: the angle is this bus's less to_bus's."}
+                name: {type: string, description: "add_angle and remove_signal: the signal's name."}
                 to_bus: {type: integer}
                 circuit: {type: string}
                 time: {type: string, description: "switch and tap: when it takes effect. The default is 3 s from now."}
@@ -446,6 +476,8 @@ components:
     angles:
       {name: angles, in: query, description: "A reference bus, then the buses to compare with it. JSON only.",
        schema: {type: string}}
+    signals:
+      {name: signals, in: query, description: "Names of the site's signals, or all. JSON only.", schema: {type: string}}
     format: {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
     allow_incomplete:
       {name: allow_incomplete, in: query, description: Answer even if too few stores do.,
@@ -579,6 +611,14 @@ components:
             properties:
               status: {$ref: "#/components/schemas/status"}
               degrees: {type: number}
+        signals:
+          type: array
+          items:
+            type: object
+            required: [name, status, unit]
+            properties:
+              status: {$ref: "#/components/schemas/status"}
+              value: {type: number}
     incident:
       type: object
       required: [id, kind, open, start, last_seen, areas, stations, others, recovered, reasons]

@@ -16,6 +16,7 @@ import csv
 import json
 import math
 import os
+import shutil
 import statistics
 import subprocess
 import time
@@ -93,6 +94,21 @@ class Site:
         return list(csv.DictReader(table.splitlines()))
 
 
+def define_signals(site: Site) -> None:
+    """Only a running site takes them, and the stores summarise only those that they know."""
+    table = site.folder / "signals.csv"
+    table.write_text("name,kind,bus,to_bus\npair,angle,1,50\nnet,injection,1,\n")
+    nodes = subprocess.Popen([site.binary, "up", site.folder], stderr=subprocess.DEVNULL)
+    try:
+        while "Saved" not in site.run("signals", str(table), check=False):
+            time.sleep(1)
+    finally:
+        nodes.terminate()
+        nodes.wait()
+    for folder in site.folder.glob("data/store-*"):  # The generated archive is to be all that they have had.
+        shutil.rmtree(folder)
+
+
 def check_dips(rows: list[dict[str, str]], hours: float) -> None:
     """Every signal and bus is steady, but for one dip to half that lasts six timestamps."""
     series: dict[tuple[str, ...], list[float]] = {}
@@ -113,10 +129,13 @@ def main() -> None:
     parser.add_argument("build", type=Path)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--shape", choices=SHAPES, default="month")
+    parser.add_argument("--signals", action="store_true", help="also time the trends of two named signals")
     options = parser.parse_args()
     buses, hours, fill = SHAPES[options.shape]
     site = Site(options.build, options.folder)
     site.run("init", f"--buses={buses}")
+    if options.signals:
+        define_signals(site)
     filler = options.build / "archive_bench"
     subprocess.run([filler, "fill", site.folder, f"--hours={hours}", *fill], check=True)
     nodes = subprocess.Popen([site.binary, "up", site.folder], stderr=subprocess.DEVNULL)
@@ -135,6 +154,8 @@ def main() -> None:
         print(f"{len(channels)} channels:")
         check_dips(site.measure("trend", span, stations="1,6", points="600"), hours)
         check_dips(site.measure("trend", span, buses="1,2,3,4,5,6,7,8,9,10", points="600"), hours)
+        for name in ("pair", "net") if options.signals else ():
+            assert any(row["mean"] for row in site.measure("trend", span, signals=name, points="600"))
         print("frames:", sum(int(row["present"]) for row in site.measure("completeness", span)))
     finally:
         nodes.terminate()

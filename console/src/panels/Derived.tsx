@@ -104,9 +104,11 @@ function editPairs(without: number[], added: number[][]) {
   dispatchEvent(new Event("storage"));
 }
 
-/** The site's pairs, and then this browser's own. A viewer can change nothing in the site, and adds only those. */
+/** The site's pairs, and then this browser's own. A viewer can add only to the latter. */
 export function AnglePairs({ picture, mayStore }: { picture: Picture; mayStore: boolean }) {
   const own: number[][] = JSON.parse(useSyncExternalStore(watchStorage, storedPairs));
+  const [text, setText] = useState("");
+  const [failure, setFailure] = useState("");
   const [edits, setEdits] = useState(0);
   const { signals, failure: unread } = useSignals(edits);
   const labelOf = (pair: number[]) => pair.map((bus) => picture.grid.label(bus)).join(" less ");
@@ -128,8 +130,6 @@ export function AnglePairs({ picture, mayStore }: { picture: Picture; mayStore: 
     setText("");
     setFailure("");
   };
-  const [text, setText] = useState("");
-  const [failure, setFailure] = useState("");
   const add = async (event: FormEvent) => {
     event.preventDefault();
     let pair =

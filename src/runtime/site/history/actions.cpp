@@ -7,7 +7,6 @@
 #include "base/time_limits.hpp"
 #include "site/history/rivals.hpp"
 #include "site/history/signals.hpp"
-#include "tables/text.hpp"
 #include "trust/hex.hpp"
 
 namespace meridian::site {
@@ -47,7 +46,7 @@ bool is_in_range(const Action& action) {
 
 // An incident's name is a user's text, which a gateway or an older node takes as it comes. So it stays an
 // acknowledgement unless it is such an action, and the signer is a user who may make that one. An order
-// may also come through a gateway, as whoever may acknowledge there may switch too.
+// or an edit of the signals may also come through a gateway, as whoever may acknowledge there may make those.
 Action unwrap(Action action, Role signer) {
   const auto* wrapper = std::get_if<AcknowledgeIncident>(&action);
   if (wrapper == nullptr || !wrapper->incident.starts_with(wrapping_prefix)) return action;
@@ -55,8 +54,8 @@ Action unwrap(Action action, Role signer) {
   try {
     if (!bytes || kind_of(*bytes) < first_wrapped_kind) return action;
     Action wrapped = decode_by_kind(*bytes);
-    const bool is_order = effective_slot(wrapped).has_value();
-    const bool may = signer >= role_needed(wrapped) || (is_order && signer == Role::gateway);
+    const bool is_offered = effective_slot(wrapped) || std::holds_alternative<EditSignals>(wrapped);
+    const bool may = signer >= role_needed(wrapped) || (is_offered && signer == Role::gateway);
     return may && is_in_range(wrapped) ? wrapped : action;
   } catch (const Malformed&) {
     return action;
@@ -149,8 +148,8 @@ struct Describer {
     try {
       const SignalEdit edit = SignalEdit::of(action);
       std::vector<std::string> parts;
-      for (const grid::Signal& signal : edit.put) parts.push_back("define " + tables::excerpt(signal.name));
-      for (const std::string& name : edit.removed) parts.push_back("remove " + tables::excerpt(name));
+      for (const grid::Signal& signal : edit.put) parts.push_back("define " + signal.name);
+      for (const std::string& name : edit.removed) parts.push_back("remove " + name);
       return fmt::format("edit the signals: {}", fmt::join(parts, ", "));
     } catch (const Error&) {
       return "edit the signals";

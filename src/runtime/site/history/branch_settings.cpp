@@ -15,7 +15,8 @@ std::vector<grid::BranchIndex> joining(const BranchName& name, const std::string
   const grid::BusIndex bus = topology.find_bus(std::min(name.bus, name.to_bus));
   grid::BusIndex far_bus = topology.find_bus(std::max(name.bus, name.to_bus));
   if (!star.empty() && (far_bus < 0 || grid::unit_of(network.buses[far_bus]) != star)) {
-    const auto moved = std::ranges::find(network.buses, star, grid::unit_of);
+    const auto moved =
+        std::ranges::find(network.buses, star, [](const grid::Bus& one) { return unit_of(one); });
     if (moved != network.buses.end()) far_bus = static_cast<grid::BusIndex>(moved - network.buses.begin());
   }
   if (bus < 0) return branches;
