@@ -323,6 +323,20 @@ def test_a_signal_that_spans_cells_is_read_from_the_estimates(make_cluster):
     trend = whole(cluster, "trend", *options_for(slot, slot + 1), "--signals=Wide")
     assert_trend_of(trend, pd.DataFrame({"Wide": [degrees_of(buses)]}, [watched["time"]]))
 
+    # One that lies within a cell needs only that cell's estimates.
+    record = Api(cluster).whole_estimate(cells=2, flows="true")
+    inside = {bus["bus"] for bus in record["buses"]}
+    flow = next(one for one in record["flows"] if "mw" in one and {one["bus"], one["to_bus"]} <= inside)
+    ends = ",".join(str(flow[key]) for key in ("bus", "to_bus", "circuit"))
+    said = set_signals(cluster, f"name,kind,bus,to_bus,circuit\nLine,interface,{ends}\n")
+    assert "spans cells" not in said.stderr
+    slot = slot_of(record)
+    trend = whole(cluster, "trend", *options_for(slot, slot + 1), "--signals=Line")
+    with Api(cluster).open("estimates", time=record["time"], cells=2, flows="true") as answer:
+        last = json.loads(answer.readlines()[-1])
+    values = [one["mw"] for one in last["flows"] if ends == "{bus},{to_bus},{circuit}".format(**one)]
+    assert_trend_of(trend, pd.DataFrame({"Line": values}, [record["time"]]))
+
 
 def test_a_signal_follows_its_mrid_into_a_new_export(make_cluster, tmp_path):
     write_export(tmp_path / "first.zip", ["bypass-s", "bypass-e"])
