@@ -58,6 +58,7 @@ class SignalMeter::Reading {
     const auto [entry, is_new] = islands_.try_emplace(plan.cells);
     if (is_new) {
       std::vector<CellOutcome> cells;
+      cells.reserve(estimate_.cells.size());
       for (const CellOutcome& one : estimate_.cells)
         cells.push_back({one.cell, plan.cells.contains(one.cell) ? one.version : 0});
       entry->second = calculator_.islands(flows_, estimate_.findings, cells);

@@ -129,8 +129,8 @@ class AlarmRows {
 
   // By its mRID if it has one that the network has, and otherwise by its numbers.
   [[nodiscard]] std::optional<Term> find(Quantity quantity, const grid::MeantPlace& meant) const {
-    const Term term = (quantity == Quantity::flow ? grid::end_by_mrid : grid::node_by_mrid)(*network_, meant)
-                          .value_or(meant.term);
+    Term term = (quantity == Quantity::flow ? grid::end_by_mrid : grid::node_by_mrid)(*network_, meant)
+                    .value_or(meant.term);
     const BusIndex bus = topology_->find_bus(term.bus), to_bus = topology_->find_bus(term.to_bus);
     const bool has_two = quantity == Quantity::flow || quantity == Quantity::angle;
     if (bus < 0 || (has_two && to_bus < 0)) return std::nullopt;

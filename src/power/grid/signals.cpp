@@ -1,5 +1,7 @@
 #include "grid/signals.hpp"
 
+#include <map>
+
 #include "grid/captions.hpp"
 #include "grid/table_names.hpp"
 #include "tables/csv_writer.hpp"

@@ -148,6 +148,7 @@ struct Describer {
     try {
       const SignalEdit edit = SignalEdit::of(action);
       std::vector<std::string> parts;
+      parts.reserve(edit.put.size() + edit.removed.size());
       for (const grid::Signal& signal : edit.put) parts.push_back("define " + signal.name);
       for (const std::string& name : edit.removed) parts.push_back("remove " + name);
       return fmt::format("edit the signals: {}", fmt::join(parts, ", "));
