@@ -112,6 +112,13 @@ def test_two_tabs_share_their_angle_pairs(site, browser):
     browser.click("Remove", "#angles")
     wait_for(lambda: re.findall(r"\d less \d", browser.text("#angles")) == ["3 less 4"], "one pair left")
 
+    def none_is_left():
+        """The operator's pair may be the site's by now, where the next test would see it."""
+        browser.try_click("Remove", "#angles")
+        return "less" not in browser.text("#angles") and not Api(site).get("signals")["signals"]
+
+    wait_for(none_is_left, "no pair to be left")
+
 
 def test_a_bus_shows_its_loose_bound_and_what_that_assumes(site, browser):
     record = Api(site).whole_estimate()

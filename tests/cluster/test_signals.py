@@ -258,7 +258,7 @@ def test_an_operators_pair_is_in_every_console_and_signals_are_plotted(site):
         viewer.wait_text("#plots", "Angle, degrees")
         viewer.click("North cut", "#signals")
         viewer.wait_text("#plots", "Power, MW")
-        operator.wait_text("#angles", "2 less 5")
+        operator.wait_text("#angles tr:last-child", "2 less 5")
         with Api(site).open("live", signals="2 less 5", buses="none", every=60) as stream:
             operator.click("Remove", "#angles tr:last-child")
             wait_for(lambda: not stream.readline(), "the stream of a removed signal to end")

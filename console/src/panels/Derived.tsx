@@ -104,7 +104,7 @@ function editPairs(without: number[], added: number[][]) {
   dispatchEvent(new Event("storage"));
 }
 
-/** The site's pairs, and then this browser's own. A viewer can add only to the latter. */
+/** This browser's own pairs, and then the site's. An operator's pair is the browser's until the site has it. */
 export function AnglePairs({ picture, mayStore }: { picture: Picture; mayStore: boolean }) {
   const own: number[][] = JSON.parse(useSyncExternalStore(watchStorage, storedPairs));
   const [text, setText] = useState("");
@@ -116,8 +116,8 @@ export function AnglePairs({ picture, mayStore }: { picture: Picture; mayStore: 
   const stored = signals.filter(({ kind }) => kind === "angle");
   const isStored = (pair: number[]) => stored.some((signal) => pairOf(signal).join() === pair.join());
   const rows: { pair: number[]; name?: string }[] = [
-    ...stored.map((signal) => ({ pair: pairOf(signal), name: signal.name })),
     ...own.filter((pair) => !isStored(pair)).map((pair) => ({ pair })),
+    ...stored.map((signal) => ({ pair: pairOf(signal), name: signal.name })),
   ];
   const change = async (request: object, pair: number[]) => {
     try {
@@ -127,7 +127,6 @@ export function AnglePairs({ picture, mayStore }: { picture: Picture; mayStore: 
     }
     editPairs(pair, []);
     setEdits((count) => count + 1);
-    setText("");
     setFailure("");
   };
   const add = async (event: FormEvent) => {
@@ -150,11 +149,11 @@ export function AnglePairs({ picture, mayStore }: { picture: Picture; mayStore: 
     const name = labelOf(pair)
       .replace(/[,"\\]/g, " ")
       .trim();
-    if (mayStore && !isStored(pair))
-      return change({ action: "add_angle", name, bus: pair[0], to_bus: pair[1] }, pair);
-    if (!mayStore) editPairs(pair, [pair]);
     setText("");
     setFailure("");
+    if (isStored(pair)) return;
+    editPairs(pair, [pair]);
+    if (mayStore) await change({ action: "add_angle", name, bus: pair[0], to_bus: pair[1] }, pair);
   };
   return (
     <section id="angles">
