@@ -115,7 +115,7 @@ def test_two_tabs_share_their_angle_pairs(site, browser):
     def none_is_left():
         """The operator's pair may be the site's by now, where the next test would see it."""
         browser.try_click("Remove", "#angles")
-        return "less" not in browser.text("#angles") and not Api(site).get("signals")["signals"]
+        return "less" not in browser.text("#angles table") and not Api(site).get("signals")["signals"]
 
     wait_for(none_is_left, "no pair to be left")
 
