@@ -37,6 +37,6 @@ The first edit from a console was saved and had no effect. A new kind of action 
 
 ## What is not measured
 
-`bench/archive/trends.py --signals` times a month's trend. Its one run was on a machine with ten times more work than cores, where the stores, which summarise at idle priority, never finished. So there is no figure. A signal's trend reads two subjects by the path on which one bus took 45 ms.
+`bench/archive/trends.py --signals` times a month's trend. Both its runs were on an overloaded machine, where the stores, which summarise at idle priority, hadn't finished after five minutes. So there is no figure. A signal's trend reads two subjects by the path on which one bus took 45 ms.
 
 The cost to a store is not measured either. It decodes each estimate once more and works out all flows, and for an angle the islands. A trend does the same for the ends of its span, where picking buses at the stores would be cheaper.
