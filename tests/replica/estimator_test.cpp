@@ -336,11 +336,13 @@ TEST_F(Estimators, TurnsGoToTheZoneThatHearsEveryConcentrator) {
 }
 
 TEST_F(Estimators, DISABLED_ACutBetweenTwoZonesCostsNoSkipWithOnePath) {
-  // About every second seed shows it, and the loop ends at the first. With solves of 24 ms, one in 250 does.
-  for (std::uint64_t seed = 1; seed <= 40 && cluster_has_kept_its_promises(); ++seed) {
+  // The loop ends at the first seed that shows it. With solves of 36 ms about every second one does, and with
+  // solves of 24 ms one in 250. So those come last.
+  for (std::uint64_t turn = 0; turn < 440 && cluster_has_kept_its_promises(); ++turn) {
+    const std::uint64_t seed = turn < 40 ? turn + 1 : turn - 39;
     start({.wait = 80ms,
            .between_zones = 8ms,
-           .solve_time = 36ms,
+           .solve_time = turn < 40 ? 36ms : 24ms,
            .stations = 6,
            .paths = 1,
            .concentrators = 6},
