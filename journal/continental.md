@@ -247,3 +247,5 @@ Subscribers of the whole grid now take [stripes](stripes.md), so the plan has no
 **The question for 82,000 buses** (249 machines), to be asked only if that run skips nothing: do 1,000 subscribers get every timestamp in calm and in the storm, where those of the whole grid lost 5% and 65%? Its nodes need 150 cores, so one machine can't say.
 
 The run at 30,000 buses skipped, in its estimators, so 82,000 wasn't run in full. **A smaller question for 82,000 buses** (98 machines): with recorded decisions in place of the stations and the solving, do 40 gateways give 1,000 subscribers every timestamp of the storm, while a gateway's machine fails? That is the part which failed in the last release, and it needs 7 Gbit/s over separate links.
+
+**The question for 30,000 buses with twice the room** (about 130 machines): the estimators and concentrators passed their machines' 300 Mbit/s, and so did release 0.5's. With one estimator on each machine, and half as many concentrators, does the storm skip nothing? That tells a plan that is too tight from a fault that no size cures.
