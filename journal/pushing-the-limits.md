@@ -23,9 +23,19 @@ Each cell has the median and p99.9 of usable state age in ms, and then the times
 | The storm with three-phase frames | | **Never ready*** |
 | Calm, with plain three-phase devices | | **88; infinite; 257 of 1,200** |
 
+We ran five workloads again at 91e6f091, which has all of that work on speed.
+
+| Workload | 8cb8684b | 91e6f091 |
+|---|---|---|
+| The storm, for 40 s | 64; 174; 0 | 40; 51; 0 |
+| An estimator is killed | 65; infinite; 6 | 38; 50; 0 |
+| Calm, while four of the 40 concentrators freeze | 37; 196; 1 | 31; 153; 0 |
+| The storm on 16 cores, where late stations void both runs | 741 of 1,500 | **830 of 1,500** |
+| Calm, on half the cores | 35% usable on 6 cores, and none unusable | **14% on 5, and 8 unusable** |
+
 ## What they showed
 
-**A gain on a machine with room was a loss on one without.** With solvers above concentrators, a shortage of cores starved the frames, and acknowledgements took 11 s. Only the drill showed that, and no test did. [Where the time goes](where-the-time-goes.md) has the cure.
+**A gain on a machine with room was a loss on one without.** With solvers above concentrators, a shortage of cores starved the frames, and acknowledgements took 11 s. Only the drill showed that, and no test did. Solves now [yield under strain](where-the-time-goes.md), which won back only a part. On 16 cores the new code is no better than the old, as it has saved far more waiting than work.
 
 **Wide frames are the hard case.** `init --three-phase` gives each channel its three phases and three sequences, so that a frame has about 430 bytes. We had guessed that the cost was by the frame, and that width would matter little. A second try of that storm, on a quiet Xeon with its files in memory, did become ready, and then skipped 324 of 600 timestamps.
 
@@ -39,10 +49,10 @@ The stations send 660 Mbit/s on each path. Three copies and two readers need fiv
 
 ## What stands in the way
 
-None of these is built.
+[Wide frames](wide-frames.md) has what was then built, and corrects the count above: each reader needs both paths, and in calm a store gets each frame only once.
 
-- An estimator needs 8 bytes of a channel's 48. A concentrator could cut an unsigned frame down to the phasors that the model uses, since it is trusted with such a frame's content anyway. That would take the estimators' bytes to those of narrow frames, but for the tenth that are signed.
-- The second path could offer a store only a frame's hash, and send the bytes on request.
-- Each of three stores seals the same window by itself. One could seal it and pass it on.
+Concentrators now trim unsigned frames to the phasors that the model uses. At 1,100 buses that took 41% off the estimators' bytes with plain devices, and 25% with a tenth of the stations signed. The stores' and the concentrators' processor time fell by about 5% at best. **The three-phase storm hasn't been run again at full size**, so it must be taken to skip still. These are left:
 
-The last two halve the stores' bytes and cut their sealing to a third, by our count.
+- Signed frames go whole, each with its predecessor, and are a third of what estimators take in.
+- Each of three stores seals the same window by itself, for 27% of its time. One could seal it and pass it on.
+- Stores that are late are sent frames by both paths, which adds up to 40% to their bytes just when they are short of time.

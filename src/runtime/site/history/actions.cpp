@@ -6,6 +6,7 @@
 
 #include "base/time_limits.hpp"
 #include "site/history/rivals.hpp"
+#include "site/history/signals.hpp"
 #include "trust/hex.hpp"
 
 namespace meridian::site {
@@ -45,7 +46,7 @@ bool is_in_range(const Action& action) {
 
 // An incident's name is a user's text, which a gateway or an older node takes as it comes. So it stays an
 // acknowledgement unless it is such an action, and the signer is a user who may make that one. An order
-// may also come through a gateway, as whoever may acknowledge there may switch too.
+// or an edit of the signals may also come through a gateway, as whoever may acknowledge there may make those.
 Action unwrap(Action action, Role signer) {
   const auto* wrapper = std::get_if<AcknowledgeIncident>(&action);
   if (wrapper == nullptr || !wrapper->incident.starts_with(wrapping_prefix)) return action;
@@ -53,8 +54,8 @@ Action unwrap(Action action, Role signer) {
   try {
     if (!bytes || kind_of(*bytes) < first_wrapped_kind) return action;
     Action wrapped = decode_by_kind(*bytes);
-    const bool is_order = effective_slot(wrapped).has_value();
-    const bool may = signer >= role_needed(wrapped) || (is_order && signer == Role::gateway);
+    const bool is_offered = effective_slot(wrapped) || std::holds_alternative<EditSignals>(wrapped);
+    const bool may = signer >= role_needed(wrapped) || (is_offered && signer == Role::gateway);
     return may && is_in_range(wrapped) ? wrapped : action;
   } catch (const Malformed&) {
     return action;
@@ -143,6 +144,18 @@ struct Describer {
   std::string operator()(const SetLimits& action) const {
     return "set the alarm limits to the table " + abbreviate(sha256(as_bytes(action.table)));
   }
+  std::string operator()(const EditSignals& action) const {
+    try {
+      const SignalEdit edit = SignalEdit::of(action);
+      std::vector<std::string> parts;
+      parts.reserve(edit.put.size() + edit.removed.size());
+      for (const grid::Signal& signal : edit.put) parts.push_back("define " + signal.name);
+      for (const std::string& name : edit.removed) parts.push_back("remove " + name);
+      return fmt::format("edit the signals: {}", fmt::join(parts, ", "));
+    } catch (const Error&) {
+      return "edit the signals";
+    }
+  }
   std::string operator()(const SetHold& action) const {
     return fmt::format("hold {} to {} as {}", time(action.hold.from_slot), time(action.hold.until_slot),
                        action.hold.name);
@@ -209,7 +222,7 @@ Role role_needed(const Action& action) {
       []<class T>(const T&) {
         constexpr bool routine =
             is_one_of<T, SetSwitch, SetTap, OrderSwitch, OrderTap, OrderDevice, ActivateModel, SetDraining,
-                      SetBanned, AcknowledgeIncident, SetHold, EndModelChange, SetLimits>;
+                      SetBanned, AcknowledgeIncident, SetHold, EndModelChange, SetLimits, EditSignals>;
         return routine ? Role::operator_ : Role::administrator;
       },
       action);
@@ -218,7 +231,7 @@ Role role_needed(const Action& action) {
 Release release_needed(const Action& action) {
   return std::visit(
       []<class T>(const T&) {
-        if (is_one_of<T, Readmit>) return Release::v0_6;
+        if (is_one_of<T, Readmit, EditSignals>) return Release::v0_6;
         if (is_one_of<T, SetLimits>) return Release::v0_5;
         return is_one_of<T, FoundGroup, KeepByGroup, PartGroups, JoinGroup, OrderSwitch, OrderTap,
                          OrderDevice, AllowReports, RemoveHolder, ReleaseSpan, SetRetention, SetKindRetention>
