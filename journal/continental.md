@@ -249,3 +249,93 @@ Subscribers of the whole grid now take [stripes](stripes.md), so the plan has no
 The run at 30,000 buses skipped, in its estimators, so 82,000 wasn't run in full. **A smaller question for 82,000 buses** (98 machines): with recorded decisions in place of the stations and the solving, do 40 gateways give 1,000 subscribers every timestamp of the storm, while a gateway's machine fails? That is the part which failed in the last release, and it needs 7 Gbit/s over separate links.
 
 **The question for 30,000 buses with twice the room** (about 130 machines): the estimators and concentrators passed their machines' 300 Mbit/s, and so did release 0.5's. With one estimator on each machine, and half as many concentrators, does the storm skip nothing? That tells a plan that is too tight from a fault that no size cures.
+
+## What those runs showed
+
+The hosts took about 15% of the machines' cores in the large runs, and 8% and 5% at 11,000 buses. The floors were correspondingly higher than before: 44 ms at 11,000 buses where it had been 32. No run is a clean comparison with an earlier release's figures. [The manual](../docs/scale.md#release-06) has the ages. All the clusters together cost 243 core-hours, of which 31 went on one that never got its kit.
+
+### 30,000 buses
+
+Each row is one storm with a machine of each role killed. The middle three ran on the same machines, one after another.
+
+| | Machines | Skipped for anyone | Mbit/s into an estimator, on average | Cores taken from its machine |
+|---|---|---|---|---|
+| `2c0c9838` | 92 | 2,266 of 3,600 | 273 | 1.1 of 8 |
+| `91e6f091` with [a rest for stand-ins](../experiments/rest-for-stand-ins) | 92 | 1,326 of 1,800 | 332 | 1.9 |
+| `91e6f091` | 92 | 1,315 of 1,800 | 299 | 1.8 |
+| Release 0.5, with no subscribers | 92 | See below | 210 | 1.8 |
+| `91e6f091`, one estimator on each machine | 129 | 171 of 3,600 | 189 | 1.2 |
+
+On 92 machines the estimators skipped, and the gateways didn't add much: second copies were 6% of the bytes. An estimator is due about 130 Mbit/s. The concentrators' machines sent up to 800 where 300 pass without delay, and a probe to them took 0.4 to 1.3 s at p99. So lateness adds bytes, and the bytes add lateness. Under release 0.5, a gateway of the whole grid counted about 1,700 skipped cells from its start, and under `91e6f091` about 2,900. The fault is therefore older than this release, and may have grown. The subscribers' program stopped on release 0.5's estimates, so that run had less load.
+
+We guessed that the third to fifth replicas ask for the frames, since their rest holds only where solves take over 8 ms, and solves have become quicker. With the rest always on, the bytes didn't fall, so that guess was wrong. Demotions, which were logged 208 times in the first run, and the resending of late frames are the next suspects. **Nothing counts a feed's bytes by their cause, and that is the next step.** The stores' hedged writes also took their machines to 440 and 560 Mbit/s.
+
+With more room the estimators skipped almost nothing, but the subscribers did, 30 timestamps at most for any one. Many estimates lacked frames that the probes say had arrived. We didn't trace either.
+
+Every acknowledged frame was looked for, and found, in the first, third and fifth runs. The second's search was cut short by the next run, and release 0.5's wasn't made.
+
+### 82,000 buses, on recorded decisions
+
+[The stand-ins](../experiments/recorded-decisions-on-machines) corrected every estimate. The gateways sent the subscribers 8.5 Gbit/s, of which second copies were 1.6%, and took 20.5 cores. The busiest thread took 0.52, and a gateway of the whole grid took in 210 Mbit/s where it had taken 333 to 503. Ten of the groups' 36 gateways still sent over 300 Mbit/s, and one sent 603.
+
+It is still a miss. On 25 of the 27 subscribers' machines, the last subscriber's median age was 56 to 150 ms, and 25 to 225 of 3,600 timestamps were skipped for someone. Nine tenths of those skips came in the last 20 s, after the killed gateway's restart, and in the same span the stand-ins logged standstills. We can't tell which was the cause. On the other two machines a subscribers' thread was nearly full, and skipped almost everything.
+
+**The limit has moved to the subscriber's own thread.** One that has a whole feed takes 0.5 to 0.7 of a core in the storm, which has 8,600 findings in each record. The library could decode its stripes side by side. Its gateways also called such a reader's link too narrow.
+
+`watch` printed its first estimate after 0.17 and 0.35 s. `status` took 0.75 s for 155 nodes, and 1.1 to 1.3 s for 166 at 30,000 buses in the storm, mostly in handshakes.
+
+### Where the time goes at 11,000 buses
+
+This is the storm on 41 machines, at `91e6f091`, with marks on. The floor was 43.6 ms at the median and 90.9 at p99.9, and its first subscriber had 33.6. A second run without marks had a median of 64 ms in place of 88, and the hosts took less from it.
+
+```
+Critical path, ms                 median     p99   worst  slowest 1% ends at, median
+the last frame leaves               19.7    26.2    30.6        20.3            19.7
+the author has the frames            8.3    41.0    78.7        27.9            28.4
+proofs, and the close                0.0     3.1    18.5         2.5            28.4
+the check is asked for               0.7    40.4    72.3        14.7            29.2
+the solver is free                   0.1     1.7    11.0         0.9            29.3
+the check                           16.5    37.1    54.3        26.5            46.4
+  channels                           0.6     2.2     4.6         0.8
+  anchor                             3.7     9.3    14.4         5.6
+  solve                              7.8    16.4    32.2        11.2
+  test                               1.0    11.2    21.7         5.2
+  enclose                            0.8     6.6    15.4         3.0
+  survey                             2.6     6.5    11.1         3.8
+  grade                              1.6     4.7     9.7         2.7
+  publish                            1.7     5.3     8.1         2.6
+  remember                           0.0     0.0     0.0         0.0
+packing                              1.0     2.9     4.6         1.5            47.4
+the proposal                         0.4    11.2    24.3         3.6            47.9
+the last gateway's decision          7.6    32.1    60.5        15.2            57.1
+the last gateway has sent            1.8    11.1    26.7         4.7            59.1
+the last subscriber                 23.0   118.9   163.3        94.9            87.6
+all                                 87.6   195.2   241.9       212.7
+
+Finished, ms after t                              median                     p99
+                                    half     90%    last    half     90%    last
+stations' threads have sent         18.9    19.2    19.7    19.5    21.2    26.7
+concentrators have all              20.3    20.8    21.8    20.5    22.3    33.5
+their batches are read              25.4    27.2    28.6    39.2    46.0    51.5
+replicas know the decision          53.9    59.4    59.4   138.1   206.0   206.0
+gateways have the proposal          51.0    54.2    54.2   130.1   131.8   131.8
+gateways have the decision          53.3    57.1    57.1   133.8   141.8   141.8
+subscribers have decoded            62.2    75.4    87.6   144.3   163.3   195.2
+
+Threads' time, %                             ms  compute  sending   disk  for a core  for others  page faults
+a concentrator, all the time               16.7        8        1      0           3          89          0.2
+the author, from a last batch to closing    8.3       83        6      0           3           9          1.9
+  in the slowest 1%                        28.1       63        8      0           6          23          2.0
+the author, from closing to asking          2.2       67        5      0           6          23          0.1
+  in the slowest 1%                        14.7       63        6      0           9          22          0.7
+its check's team                           17.7       59        0      0          15          26          6.4
+  in the slowest 1%                        26.5       53        0      0          16          30         24.3
+the author, from proposal to decision       7.1       50       11      0           4          35          0.3
+  in the slowest 1%                        11.2       63       11      0           5          21          0.5
+a gateway, from proposal to decision        2.2       36       15      0          10          39          0.4
+  in the slowest 1%                         6.5       20       10      0           8          63          7.5
+a gateway, from decision to sent            1.5       38       45      0          14           3          0.0
+  in the slowest 1%                         3.3       38       40      0          17           5          0.1
+```
+
+Of the slowest 1%, 12 were last for a subscriber, 3 for the frames and 3 for the wait to ask for the check. Half of the subscribers were done 3 ms after the last gateway had sent, 90% after 16 ms, and the last after 28. Their machines were under 30% busy, lost half a core each to their hosts, and took in up to 218 Mbit/s in bursts. The floor's last subscriber is 10 ms behind its first for the same reasons. So on these machines the tail is bytes and stalls, and coding against keys is what would shorten it. The check's 16.5 ms, against the floor's 3, is the largest part that is computing.

@@ -49,6 +49,7 @@ Groups' gateways, and those of a site of one cell, still take every correction. 
 
 ## What is left
 
+- [On separate machines](continental.md#what-those-runs-showed) no gateway's thread passed 0.52 of a core at 82,000 buses, but subscribers still skipped. A whole feed can fill a subscriber's thread.
 - Events and the console still take every cell on one gateway, and estimates aren't coded against keys. So the plan has 40 gateways' machines where 30 were the target.
-- On a link that is too narrow, each stripe's gateway sheds its own timestamps, so few records would be whole. That wasn't tried.
+- On a link that is too narrow, each stripe's gateway sheds its own timestamps, and the stripes take each other's room. At 300 kbit/s, a test got almost no estimates where one link got 30%.
 - `status` still shakes hands with every node, one after another.
