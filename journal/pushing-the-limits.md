@@ -56,3 +56,5 @@ Concentrators now trim unsigned frames to the phasors that the model uses. At 1,
 - Signed frames go whole, each with its predecessor, and are a third of what estimators take in.
 - Each of three stores seals the same window by itself, for 27% of its time. One could seal it and pass it on.
 - Stores that are late are sent frames by both paths, which adds up to 40% to their bytes just when they are short of time.
+
+At 28c452bc, with frames trimmed for the estimators, that storm still skipped 264 of 900 timestamps on the EPYC machine, and 11 more were unusable. The concentrators took 6.3 cores and the stores 5.3, and half of the acknowledgements took over 2 s. So the way to the stores is the next bottleneck, though we didn't separate their processors from their one shared disk.
