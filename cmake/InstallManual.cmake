@@ -4,8 +4,8 @@ foreach(shared scenarios monitoring examples)
   file(CREATE_LINK ../../meridian/${shared} ${manual}/${shared} SYMBOLIC)
 endforeach()
 
-# A link to something that only the source tree has becomes plain text.
-file(GLOB pages ${manual}/*.md ${manual}/docs/*.md ${manual}/docs/*/*.md ${manual}/journal/*.md)
+# A link to something that only the source tree has, such as the journal, becomes plain text.
+file(GLOB pages ${manual}/*.md ${manual}/docs/*.md ${manual}/docs/*/*.md)
 foreach(page ${pages})
   cmake_path(GET page PARENT_PATH folder)
   file(READ ${page} text)

@@ -4,7 +4,7 @@
 
 A store takes 115,000 new frames a second and as many duplicates, in order of time. People read them by station. Backfill
 comes days late and must be deduplicated exactly, and stores must find their differences without listing frames.
-[docs/internals/stores.md](../docs/internals/stores.md) has the current figures.
+[docs/develop/stores.md](../docs/develop/stores.md) has the current figures.
 
 ## One unit for everything
 

@@ -4,7 +4,7 @@
 
 A binary export ran at 16.5 million values a second on 16 threads, against a goal of 40, and at 39.8 without signatures. A plot of a large
 station's hour took 260 ms against 200, and only because it checked no signature: a lone forgery could show in it. And reading back a
-ten-minute run would have meant 11.5 million signature checks. [docs/internals/stores.md](../docs/internals/stores.md) has the current figures.
+ten-minute run would have meant 11.5 million signature checks. [docs/develop/stores.md](../docs/develop/stores.md) has the current figures.
 
 ## Signatures
 

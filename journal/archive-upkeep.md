@@ -1,6 +1,6 @@
 # Repair, retention and a long archive
 
-[docs/internals/stores.md](../docs/internals/stores.md) has the rules and the current figures. This is why they are as they are.
+[docs/develop/stores.md](../docs/develop/stores.md) has the rules and the current figures. This is why they are as they are.
 
 ## The problems
 

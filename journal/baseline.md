@@ -92,7 +92,7 @@ A host short of cores was meant to do no worse than at the baseline. **That is n
 
 ## Attacks at `d295cbc`
 
-The [columns](../docs/internals/benchmarks.md#attacks) are `attack_bench`'s. The table predates the test of injections, which changes the rows of the bends.
+The [columns](../docs/develop/benchmarks.md#attacks) are `attack_bench`'s. The table predates the test of injections, which changes the rows of the bends.
 
 At 11,000 buses with 150 subscribers, on a shared 32-core AMD EPYC guest, with `--seconds 2 --recovery 5.5`. The short scenarios ran in
 alphabetical order on four clusters, whose fresh seeds were 1339676718, 2278583143, 3394395442 and 1609486317. backfill ran for 120 s with

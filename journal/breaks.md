@@ -2,7 +2,7 @@
 
 **The problem.** The stores took their disks for the latest unless some witness knew better. Three disks that went back to snapshots of their last 3 s left no witness, and nor did a whole site that went back to an orderly stop, which hid 240 acknowledged frames. A site that was installed afresh read as empty and complete. No number of witnesses ends this, since a snapshot of a disk looks exactly like a stop at that moment.
 
-**The decision.** A *break* is a moment through which no three of a shard's stores ran. The stores record each one in a set that only readers use. [The manual](../docs/internals/stores.md#when-stores-stop-together) has the rules.
+**The decision.** A *break* is a moment through which no three of a shard's stores ran. The stores record each one in a set that only readers use. [The manual](../docs/develop/stores.md#when-stores-stop-together) has the rules.
 
 ## The property
 

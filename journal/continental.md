@@ -172,7 +172,7 @@ On the same virtual AMD EPYC machines, in calm, with lab links; one run of 12 s 
 | Median age at the first subscriber | 32.5 | 28.6 | 39.0 |
 | At the last: median, p99 | 47, 88 | 43, 109 | 80, 166 |
 | The same on the worst of five subscribers' machines, leaving out a sixth that its host starved | 36, 46 | 36, 44 | 66, 125 |
-| Unusable [as sent](../docs/internals/benchmarks.md#grading-on-separate-machines), of 720 | 9 | 9 | **488** |
+| Unusable [as sent](../docs/develop/benchmarks.md#grading-on-separate-machines), of 720 | 9 | 9 | **488** |
 | A concentrator: cores, MB, Mbit/s out | 0.13, 45, 38 | 0.16, 46, 51 | 0.16, 60, 52 |
 | A replica: cores, MB, Mbit/s in | 1.5, 525, 207 | 0.7, 247, 78 | 1.1, 441, 139 |
 | A store: cores, MB, Mbit/s in | 0.5, 193, 135 | 0.5, 178, 134 | 0.7, 418, 193 |

@@ -4,7 +4,7 @@
 
 A model that didn't write the code recorded clients while nodes failed under load, and held the record against the promises. There was one run on each of three sites. Seeds, faults and sizes were fixed beforehand, and no run was repeated. [The promises](../docs/promises.md#the-last-check) have the main figures.
 
-Every safety rule of [the history checker](../docs/internals/history-checker.md) held. Two added rules broke: `replay` didn't confirm 13 estimates, and some frames' delays read differently after the upgrade. Each run broke rules of time.
+Every safety rule of [the history checker](../docs/develop/history-checker.md) held. Two added rules broke: `replay` didn't confirm 13 estimates, and some frames' delays read differently after the upgrade. Each run broke rules of time.
 
 ### What ran
 
@@ -43,7 +43,7 @@ The site of 0.3 changed its model, and then half of its nodes restarted into 0.4
 
 | Promises | Checked by |
 |---|---|
-| P1 to P6, loose bounds, corrections, history's marks, and skips, usable estimates and acknowledgements under faults | The history checker, within [its limits](../docs/internals/history-checker.md#what-it-cant-see) |
+| P1 to P6, loose bounds, corrections, history's marks, and skips, usable estimates and acknowledgements under faults | The history checker, within [its limits](../docs/develop/history-checker.md#what-it-cant-see) |
 | SCADA's reports, events, `replay`, and data from before an upgrade | The added rules below |
 | Zones, cuts, clocks, unsynced writes, retention, holds, summaries, backups, roster changes, access, agents, devices, STTP, C37.118 output, HTTP's feeds, Python, the console, flows, frequencies and the status `checked` | Nothing in this check |
 
@@ -105,7 +105,7 @@ The check was not clean. One window of the archive went on reading as damaged, a
 
 ### Method
 
-The recorder and the rules are those of [the history checker](../docs/internals/history-checker.md). A script that isn't in this repository added faults and rules to them.
+The recorder and the rules are those of [the history checker](../docs/develop/history-checker.md). A script that isn't in this repository added faults and rules to them.
 Every node was the unchanged program, in its own process. All ran on one 32-core AMD EPYC virtual machine: the two small sites side by side, and then the large one alone.
 
 | | Full size | One cell | Three cells |
@@ -207,7 +207,7 @@ The machine's host took 3.4% of the processor time during the small runs, and 0.
 With one cell, bits flipped in a running store's segments, and 6 s later two other stores were destroyed. That is three stores, one more than is promised.
 The store repaired all but one block. After 60 s it still had `three_copies` false, and both `export` and `history` of that window exited with 3 and spoke of damage. They lacked no acknowledged frame and no delivered estimate.
 
-By the segments' indexes, the block is the one that holds history's marks of a power cut. The damaged copy was an earlier form of it, and all three stores held a later one. With two stores gone, [only the very same block will do](../docs/internals/stores.md#damage).
+By the segments' indexes, the block is the one that holds history's marks of a power cut. The damaged copy was an earlier form of it, and all three stores held a later one. With two stores gone, [only the very same block will do](../docs/develop/stores.md#damage).
 This was seen once. The cause is read from the files, and wasn't tested. The same faults left no such window with three cells.
 
 ### Mistakes of the checker
@@ -226,7 +226,7 @@ In one of them three cells had too few cores, so that stores stayed behind and s
 
 ### What the check can't see
 
-- All that [the history checker can't](../docs/internals/history-checker.md#what-it-cant-see), but for cuts. A killed process loses no unsynced write, and no clock was wrong.
+- All that [the history checker can't](../docs/develop/history-checker.md#what-it-cant-see), but for cuts. A killed process loses no unsynced write, and no clock was wrong.
 - Separate machines, delay between zones, slow or lossy links, and 150 subscribers. At full size: cuts, retention, several cells, and adding or removing a store or concentrator.
 - Rare failures. Each fault struck once or twice, at victims that the seed chose.
 - Windows that retention deleted, beyond what was read while they were young.

@@ -7,7 +7,7 @@ In the seeded simulation a node's own thread took no time, so a message cost not
 
 | Tool | Sees | Doesn't see |
 |---|---|---|
-| [`overload_bench`](../docs/internals/overload-benchmark.md) | Real ages, real scheduling and the whole archive | Anything reliably on a busy machine |
+| [`overload_bench`](../docs/develop/overload-benchmark.md) | Real ages, real scheduling and the whole archive | Anything reliably on a busy machine |
 | `Shortage.*` in the simulation | Each route's messages, exactly, in 3 to 5 s a test | The real mesh, sockets and the kernel's priorities |
 | The history checker's `starved-losses` and `paused-losses` | Wrong answers and losses when overload meets other faults | Speed |
 

@@ -3,7 +3,7 @@
 **The problem.** When all five stores of a shard answered, a read took that for proof that nothing was lost. Witnesses listed the exceptions, so a loss was hidden whenever a witness was away, late or itself restored.
 Five tests showed that, and five empty stores exported no rows with exit code 0. The same witnesses also recorded losses where there were none.
 
-**The decision.** A read is whole only on a positive record. [docs/internals/stores.md](../docs/internals/stores.md#receipts) describes the result. A receipt counts each slot, since backfill could make up a block's total. It counts only what three machines hold, since a frame that was never acknowledged is no loss.
+**The decision.** A read is whole only on a positive record. [docs/develop/stores.md](../docs/develop/stores.md#receipts) describes the result. A receipt counts each slot, since backfill could make up a block's total. It counts only what three machines hold, since a frame that was never acknowledged is no loss.
 
 ## Options
 

@@ -4,7 +4,7 @@ What the [twin](twin.md), [compact estimates](compact-estimates.md) and [cells](
 
 ## On one machine
 
-These figures are of commit `814986e`, on one 32-core AMD EPYC virtual machine with nothing else on it. It ran every node, the simulated stations and 150 subscribers over loopback, at 11,000 buses and 192,000 frames/s. Every estimate was checked against the truth. No run broke a promise, skipped a timestamp or gave an unusable one. [Benchmarks](../docs/internals/benchmarks.md) defines the figures. **On separate machines the targets for age are missed**: [scale](../docs/scale.md) has those, and larger grids. Times are in milliseconds.
+These figures are of commit `814986e`, on one 32-core AMD EPYC virtual machine with nothing else on it. It ran every node, the simulated stations and 150 subscribers over loopback, at 11,000 buses and 192,000 frames/s. Every estimate was checked against the truth. No run broke a promise, skipped a timestamp or gave an unusable one. [Benchmarks](../docs/develop/benchmarks.md) defines the figures. **On separate machines the targets for age are missed**: [scale](../docs/scale.md) has those, and larger grids. Times are in milliseconds.
 
 ### Against the targets
 
@@ -43,7 +43,7 @@ build/age_bench --seconds 30 --check-archive --scenario silent-and-late \
 - **Real-time threads.** The nodes had the [priorities](../docs/architecture.md) that they ask for, and so had the simulated stations and the subscribers; the baseline's have only a niceness. On another guest, one pair of 20-second runs had a median of 26.6 and a p99.9 of 33.6 with them, and 29.4 and 41.5 under `chrt -b 0`, which turns all priorities off. They cost 0.7 cores there.
 - **A busy machine.** On that other guest, in six short runs with lab links, the nodes took 12.0 to 13.3 cores. With field links for 600 s, beside a compiler and a browser, it had a median of 85.6, a p99.9 of 92.3, no skip, and 13.5 cores.
 
-Ages under attack are with the [attack figures](../docs/internals/benchmarks.md).
+Ages under attack are with the [attack figures](../docs/develop/benchmarks.md).
 
 ### Cost by role
 
@@ -60,7 +60,7 @@ With all 150 subscribers on the full feed, the gateways take 1.9 cores and send 
 
 ## On separate machines
 
-Times are in milliseconds, and each row is one run, too short for a firm p99.9. [Benchmarks](../docs/internals/benchmarks.md) defines the figures, and [performance](../docs/performance.md) has those of one machine.
+Times are in milliseconds, and each row is one run, too short for a firm p99.9. [Benchmarks](../docs/develop/benchmarks.md) defines the figures, and [performance](../docs/performance.md) has those of one machine.
 
 The separate machines were AMD EPYC virtual machines, 2 ms apart by round trip. Some were up to twice as fast as others. Their traffic went through tunnels that ran on their own cores, and none was seen to send more than about 2.8 Gbit/s. Before each run every clock was set from one machine's, by the quickest of 60 exchanges. No attack was running. The code is of a little before `c2ae5bb`, unless a row names another commit.
 
@@ -100,7 +100,7 @@ Every target for age is missed here. Each figure for acknowledgements is the wor
 
 ### Continental size
 
-A site of 82,000 buses in three grids has 23,855 stations, 298 concentrators, 30 stores and 8 gateways. `init` takes 30 s and 285 MB. A concentrator starts in 0.3 s and 35 MB, and any other node or share of the simulator reads the model in 2 to 3 s. One simulator needs two open files for each station, so under a limit of 20,000 run it in parts. Its replicas [ration what they take in](../docs/internals/estimators.md).
+A site of 82,000 buses in three grids has 23,855 stations, 298 concentrators, 30 stores and 8 gateways. `init` takes 30 s and 285 MB. A concentrator starts in 0.3 s and 35 MB, and any other node or share of the simulator reads the model in 2 to 3 s. One simulator needs two open files for each station, so under a limit of 20,000 run it in parts. Its replicas [ration what they take in](../docs/develop/estimators.md).
 
 These runs had 56 machines or fewer: replicas and gateways with 8 cores each, `solver_threads = 6`, lab links, and `feed_bench` in place of the concentrators and stations. One subscriber in 50 took everything. A timestamp counts as skipped if any subscriber missed it, and the ages are of the others, at the last subscriber. Each estimate that the grading subscriber got was usable and kept the promises; in the two runs marked * it got one or none.
 
@@ -162,7 +162,7 @@ The steps are those of `bench/operations/steps.py`; `bench/operations/drill BUSE
 | Retire the nodes' old certificates | 66 | 0 | 36 | 92 | 0 |
 | Restart every node | 277 | 0 | 91 | 116 | 3, and at most 4 stations |
 
-The [history checker](../docs/internals/history-checker.md) found no rule broken, over 28,368 timestamps and 97 million acknowledged frames. Skips are
+The [history checker](../docs/develop/history-checker.md) found no rule broken, over 28,368 timestamps and 97 million acknowledged frames. Skips are
 counted through the client library: a feed from a single gateway pauses while that gateway restarts.
 
 Expect ages near W while stations change paths. In the first minute, two stations that sent only forgeries had the same effect.

@@ -7,7 +7,7 @@ every variance and leverage, and exact observability. A prototype took 13 ms for
 libraries take 3 ms for the bare solve and give none of the rest. We aimed at a bare solve three times as fast as
 theirs, and a whole checked timestamp on 8 threads no slower than it.
 
-**The first aim is met.** The second took [work on the checks](checked-timestamp.md). [docs/internals/solver.md](../docs/internals/solver.md) has the table. All times below are from
+**The first aim is met.** The second took [work on the checks](checked-timestamp.md). [docs/develop/solver.md](../docs/develop/solver.md) has the table. All times below are from
 a crowded 32-core Zen 5 guest, where they vary twofold between runs. Each comparison was made within one process, the
 contenders taking turns, unless it says otherwise. Read them as ratios.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The storm's usable state age had a median of 62 to 82 ms and a p99.9 of 150 to 218, against targets of 38 and 48. Nobody had traced the tail. So every process can now [mark each step of each timestamp](../docs/internals/benchmarks.md#where-the-time-goes), with its threads' clocks.
+The storm's usable state age had a median of 62 to 82 ms and a p99.9 of 150 to 218, against targets of 38 and 48. Nobody had traced the tail. So every process can now [mark each step of each timestamp](../docs/develop/benchmarks.md#where-the-time-goes), with its threads' clocks.
 
 All figures are `age_bench --scenario storm --phases` at full size: 11,000 buses, 54 nodes and 150 subscribers. They share one guest with 32 Xeon threads at 2.1 GHz, so "machines" below are processes, and the sites' disks are in memory. We borrowed no cluster. The guest's speed varied by a sixth from one run to the next, and far more when its host took processors away. Options were therefore switched every second within one run wherever that was possible.
 

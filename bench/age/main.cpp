@@ -1,4 +1,4 @@
-// Usable state age on a running cluster, with every answer checked. docs/internals/benchmarks.md is the
+// Usable state age on a running cluster, with every answer checked. docs/develop/benchmarks.md is the
 // reference.
 
 #include "rig/main.hpp"

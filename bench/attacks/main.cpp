@@ -1,5 +1,5 @@
 // Sets off one scenario after another on a running cluster, and holds every estimate against the truth.
-// docs/internals/benchmarks.md is the reference.
+// docs/develop/benchmarks.md is the reference.
 
 #include "rig/main.hpp"
 

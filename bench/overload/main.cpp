@@ -1,4 +1,4 @@
-// What a running cluster does in its worst minute, held to limits. docs/internals/overload-benchmark.md is
+// What a running cluster does in its worst minute, held to limits. docs/develop/overload-benchmark.md is
 // the reference.
 
 #include "rig/main.hpp"

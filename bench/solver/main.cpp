@@ -1,5 +1,5 @@
 // Times the solver beside CHOLMOD, KLU and Eigen, and the whole checked timestamp. See
-// docs/internals/solver.md.
+// docs/develop/solver.md.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>

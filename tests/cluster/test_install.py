@@ -22,7 +22,9 @@ def test_the_installed_library_manual_and_completion_work(make_cluster, tmp_path
     )
     manual = prefix / "share/doc/meridian"
     assert "](docs/start/first-site.md)" in (manual / "README.md").read_text()
-    for page in (manual / "README.md", *manual.glob("docs/**/*.md")):
+    assert not (manual / "journal").exists()
+    assert "(`journal` in the source)" in (manual / "README.md").read_text()
+    for page in manual.glob("**/*.md"):
         for target in re.findall(r"\]\(([^):#\s]+)[)#]", page.read_text()):
             assert (page.parent / target).exists(), f"{page.name} links to {target}"
     complete = f"""source {prefix}/share/bash-completion/completions/meridian

@@ -1,4 +1,4 @@
-"""python3 -m tools.history drill|record|frames|estimates|check: see docs/internals/history-checker.md."""
+"""python3 -m tools.history drill|record|frames|estimates|check: see docs/develop/history-checker.md."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-"""Frames as the stations' record (docs/internals/simulator.md) and the archive's export give them."""
+"""Frames as the stations' record (docs/develop/simulator.md) and the archive's export give them."""
 
 from __future__ import annotations
 

@@ -80,7 +80,7 @@ struct Treachery {
   bool acknowledge_unsaved = false;
 };
 
-// docs/internals/scenarios.md says which of these each kind of event reads.
+// docs/develop/scenarios.md says which of these each kind of event reads.
 struct Event {
   What what{};
   std::string origin;      // "file:line", for messages.

@@ -1,7 +1,7 @@
 #pragma once
 
 // What the stations made, sent and had acknowledged, for a checker that shares no code with the product.
-// docs/internals/simulator.md describes the format.
+// docs/develop/simulator.md describes the format.
 
 #include <condition_variable>
 #include <deque>
