@@ -93,7 +93,7 @@ paths:
         - {name: buses, in: query, schema: {type: string}, description: "Numbers or names, separated by commas."}
       responses:
         "200":
-          description: The events, whose fields docs/use/events.md describes.
+          description: The events, whose fields docs/reference/events.md describes.
           content:
             application/json:
               schema:
@@ -351,7 +351,7 @@ paths:
         - {name: all, in: query, description: Also the points that are as the model has them., schema: {type: boolean, default: false}}
       responses:
         "200":
-          description: See docs/operate/topology.md.
+          description: See docs/reference/scada.md.
           content:
             application/json:
               schema:

@@ -83,7 +83,7 @@ Each account shows two cases that the system can't tell apart, or data that reac
 | 77 | A cut-off majority's thin estimates | [thin-estimates-never-corrected](bugs/thin-estimates-never-corrected.md) |
 | | Every disk goes back at once; a count of missed corrections that later shrinks; a PDC's last PMU at a fresh reader | [old-disks-read-as-whole](bugs/old-disks-read-as-whole.md), [missed-count-above-the-final-lack](bugs/missed-count-above-the-final-lack.md), [last-pmu-taken-for-another](bugs/last-pmu-taken-for-another.md) |
 
-K18 and K50 to K52, on what colluding stations can do, are in [security](../docs/operate/security.md#what-cant-be-prevented). K49, K55, K57, K58 and K60, and the rest of K1, K11 and K35, are among the README's [limits that stay](../docs/known-issues.md).
+K18 and K50 to K52, on what colluding stations can do, are in [security](../docs/reference/bounds.md#what-cant-be-prevented). K49, K55, K57, K58 and K60, and the rest of K1, K11 and K35, are among the README's [limits that stay](../docs/known-issues.md).
 
 ## Not attempted
 

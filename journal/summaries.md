@@ -4,7 +4,7 @@
 The archive is a set that backfill, corrections and repair change at any time, and frames are judged only as they are read. So the hard part isn't adding up. It is knowing that a sum still holds.
 
 **The decision.** One store of each shard summarises each window with the ordinary reader, and names the stores' holdings that it read. A reader uses the summary only if three stores that have caught up hold just that, or nothing. Any three include a holder of every saved frame.
-Nothing has to be told when data changes, so no lost message can leave a stale summary in use. [docs/use/summaries.md](../docs/use/summaries.md) describes the result, and has the figures.
+Nothing has to be told when data changes, so no lost message can leave a stale summary in use. [docs/reference/archive.md](../docs/reference/archive.md#summaries) describes the result, and has the figures.
 
 ## Options
 
@@ -70,3 +70,28 @@ A month of one signal still misses 100 ms on a busy machine, and wasn't timed on
 A banned concentrator's remarks on a frame's time count for nothing, but summaries that were made before the ban went on leaving those frames out.
 
 Bans could simply have joined the print of all that frames are judged by. One ban would then have made every summary again, and doubted for good all those whose frames are deleted. So each summary names the bans that it was made under, and says whether it used every frame. A new ban outdates only those that didn't, or that don't say. A lifted ban outdates those that name it. A summary whose frames are deleted stays as it is, and still counts the frames that it left out.
+
+## Times of queries
+
+`bench/archive/trends.py build FOLDER --shape SHAPE` generates an archive and times queries on it, with no live frames. The times below are in ms, and are the median and the worst of five.
+
+**A day of all 3,200 stations** (`day`) was timed at commit `88a899d8`, on 32 quiet AMD EPYC cores with the archive in memory. Only one window in 64 has frames, which is enough to fill every summary of the widest kind.
+
+| Over 24 hours | HTTP | Command |
+|---|---|---|
+| `completeness` of all stations | 441, 504 | 932, 977 |
+| One channel, 600 points | 202, 247 | 520, 601 |
+| One bus, 600 points | 111, 128 | 461, 497 |
+
+**A month of two stations and 100 buses** was timed on three cores of a busy machine. That archive had every frame, where `month` writes one in 64. "Cold" means that the summaries weren't in the page cache.
+
+| Over 30 days | HTTP, warm | HTTP, cold | Command, warm | Command, cold |
+|---|---|---|---|---|
+| One channel, 600 points | 111, 135 | 142, 169 | 146, 164 | 174, 194 |
+| One channel, 6,000 points | 86, 116 | 232, 257 | 267, 295 | 365, 381 |
+| One bus | 45, 46 | 82, 86 | 95, 130 | 129, 134 |
+| `completeness` | 157, 208 | 285, 301 | 288, 316 | 382, 411 |
+
+With the three cores shared with other work, one channel took 164 ms over HTTP, and up to 510 ms soon after the stores had started.
+
+At 11,000 buses and the full rate (`dense`), summaries take 3.6 to 4.2% as much disk as the frames and estimates. The threads that make them took 0.21 cores in all on a generated archive, and 0.50 in a live storm on a full machine.

@@ -300,7 +300,7 @@ int main(int argc, char** argv) {
   using namespace meridian;
   bench::Options options;
   CLI::App app(
-      "Tries every single unreported fault in turn, and counts cases. docs/operate/security.md explains the "
+      "Tries every single unreported fault in turn, and counts cases. docs/develop/checks.md explains the "
       "columns");
   app.add_option("--grid", options.grid, "A case, in place of a generated grid");
   app.add_option("--buses", options.buses);

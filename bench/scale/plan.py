@@ -1,4 +1,4 @@
-"""How many machines of each role a generated site needs. docs/operate/sizing.md explains the figures."""
+"""How many machines of each role a generated site needs. docs/start/sizing.md explains the figures."""
 
 import math
 from dataclasses import dataclass

@@ -1,4 +1,7 @@
-"""The grid's events and alarms, through a gateway's HTTP interface. docs/use/events.md has their fields."""
+"""The grid's events and alarms, through a gateway's HTTP interface.
+
+docs/reference/events.md has their fields.
+"""
 
 from __future__ import annotations
 

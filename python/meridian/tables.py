@@ -1,4 +1,4 @@
-"""Reads the gateways' `format=tables` into columns. docs/use/http.md has the layout."""
+"""Reads the gateways' `format=tables` into columns. docs/reference/http.md has the layout."""
 
 from __future__ import annotations
 

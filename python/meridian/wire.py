@@ -1,4 +1,4 @@
-"""The messages of the binary feed, as docs/use/subscribing.md lays them out."""
+"""The messages of the binary feed, as docs/reference/binary-feed.md lays them out."""
 
 from __future__ import annotations
 

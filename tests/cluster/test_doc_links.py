@@ -1,6 +1,7 @@
 """Every relative link in the Markdown pages leads somewhere, and so does every page that the source names."""
 
 import functools
+import itertools
 import os
 import re
 from pathlib import Path
@@ -27,7 +28,8 @@ def anchors(page):
     found = set()
     for heading in re.findall(r"(?m)^#+ (.*)", FENCED_CODE.sub("", page.read_text())):
         words = re.sub(r"\]\([^)]*\)|[^\w -]", "", heading.strip().lower()).replace(" ", "-")
-        found.add(next(name for name in (words, *(f"{words}-{n}" for n in range(1, 99))) if name not in found))
+        names = itertools.chain([words], (f"{words}-{repeat}" for repeat in itertools.count(1)))
+        found.add(next(name for name in names if name not in found))
     return found
 
 
@@ -49,7 +51,8 @@ def broken_links(page):
 
 def test_a_missing_page_or_heading_is_found(tmp_path):
     page = tmp_path / "page.md"
-    page.write_text("# A `B`: c's\n```sh\n# Code\n```\n[a](#a-b-cs) [b](page.md#code) [c](gone.md) `[d](code.md)`\n")
+    page.write_text("# A `B`: c's\n```sh\n# Code\n```\n"
+                    "[a](#a-b-cs) [b](page.md#code) [c](gone.md) `[d](code.md)`\n")
     assert broken_links(page) == ["page.md#code", "gone.md"]
 
 
@@ -64,5 +67,6 @@ def test_every_page_that_the_source_names_exists():
     # A patch or a journal entry may name a page as it was at the time.
     broken = [f"{file.relative_to(ROOT)}: {target}"
               for file in source_files() if file.suffix != ".patch" and ROOT / "journal" not in file.parents
-              for target in named.findall(file.read_text(errors="replace")) if not leads_somewhere(ROOT, target)]
+              for target in named.findall(file.read_text(errors="replace"))
+              if not leads_somewhere(ROOT, target)]
     assert not broken, "\n".join(broken)

@@ -1,4 +1,4 @@
-"""What subscribers received: the binary feed of docs/use/subscribing.md, and the JSON of `meridian watch`."""
+"""What subscribers received: the feed of docs/reference/binary-feed.md, and the JSON of `meridian watch`."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-// Decodes the binary feed of docs/use/subscribing.md, with the flows that the HTTP interface adds.
+// Decodes the binary feed of docs/reference/http.md, with the flows that the HTTP interface adds.
 
 export enum Status {
   anchored,

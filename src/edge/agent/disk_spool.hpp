@@ -9,7 +9,7 @@
 
 namespace meridian::agent {
 
-// A spool that outlasts its process. docs/operate/agent.md gives the files' format.
+// A spool that outlasts its process. docs/reference/acknowledged-link.md gives the files' format.
 //
 // A frame is written as soon as the disk takes it, so a crash loses next to nothing, and a power cut loses
 // what came since the last sync. Files go only when all their frames are released, so a restart resends a few

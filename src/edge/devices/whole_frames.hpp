@@ -7,7 +7,7 @@
 namespace meridian::devices {
 
 // The archive keeps only stations' frames. So a frame that can't be split, or whose split may be wrong, goes
-// there whole inside frames of its stream's stations. docs/operate/devices.md has the bytes.
+// there whole inside frames of its stream's stations. docs/reference/devices.md has the bytes.
 class WholeFrames {
  public:
   // A large frame is cut into pieces of this size, as far as it has stations for them. Stores leave guesses

@@ -1,6 +1,6 @@
 #pragma once
 
-// alarms.csv, which docs/use/events.md describes.
+// alarms.csv, which docs/reference/events.md describes.
 
 #include <map>
 #include <set>

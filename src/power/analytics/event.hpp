@@ -64,8 +64,8 @@ struct HeldTrip {
 };
 
 // Something that the grid did. It names equipment as users do, so it outlasts any model. All its times are
-// timestamps of estimates, so the same estimates give the same event anywhere. docs/use/events.md has the
-// fields.
+// timestamps of estimates, so the same estimates give the same event anywhere. docs/reference/events.md has
+// the fields.
 struct Event {
   Kind kind{};
   Instant began, raised, updated;

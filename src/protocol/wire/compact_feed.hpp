@@ -3,7 +3,7 @@
 // Protocols 2 and 3, between a gateway and a subscriber that has taken up its Offer. Estimates come cell by
 // cell, in the bytes that the replica made. The welcome, the time, the list of gateways, refusals, missed
 // corrections and Unsubscribe are as in protocol 1, and so is the delivery of an estimate of format 1.
-// These messages name a model by its `older_hash`. docs/use/subscribing.md is the reference.
+// These messages name a model by its `older_hash`. docs/reference/binary-feed.md is the reference.
 
 #include "wire/subscription.hpp"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Protocol 1, between a gateway and a subscriber. docs/use/subscribing.md is the reference. One more message
+// Protocol 1, between a gateway and a subscriber. See docs/reference/binary-feed.md. One more message
 // is site::GatewayList.
 
 #include "wire/estimate_record.hpp"

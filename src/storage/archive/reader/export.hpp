@@ -1,6 +1,6 @@
 #pragma once
 
-// The forms in which archived frames leave. docs/use/archive.md describes each.
+// The forms in which archived frames leave. docs/reference/archive.md describes each.
 
 #include <filesystem>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The form in which readings and estimates go into data frames. docs/use/http.md has the layout.
+// The form in which readings and estimates go into data frames. docs/reference/http.md has the layout.
 
 #include "archive/reader/export.hpp"
 
