@@ -102,7 +102,7 @@ const Command command(
       auto options = std::make_shared<Options>();
       CLI::App* source = app.add_option_group("Grid")->require_option(1);
       CLI::Option* site = source->add_option("site", options->site, "A site, with its stations");
-      source->add_option("--grid", options->grid, "A MATPOWER or PSS/E RAW case");
+      source->add_option("--grid", options->grid, "A CGMES, MATPOWER or PSS/E RAW case");
       source->add_option("--buses", options->buses, "A generated grid of this size");
       app.add_option("--seed", options->seed, "Of the generated grid");
       CLI::Option* stations =

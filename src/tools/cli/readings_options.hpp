@@ -16,7 +16,7 @@ struct ReadingsOptions {
   double model_error = 0.02;
 
   void declare(CLI::App& app) {
-    app.add_option("--grid", grid, "A MATPOWER or PSS/E RAW case")->required();
+    app.add_option("--grid", grid, "A CGMES, MATPOWER or PSS/E RAW case")->required();
     app.add_option("--stations", tables.stations, "stations.csv")->required();
     app.add_option("--channels", tables.channels, "channels.csv")->required();
     app.add_option("--breakers", tables.breakers, "breakers.csv, if the readings have breaker bits");

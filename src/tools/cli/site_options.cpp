@@ -12,7 +12,7 @@ void add_site_options(CLI::App& app, operations::InitOptions& options) {
   };
   auto* buses = app.add_option("--buses", options.buses, "Generate a grid of this size")
                     ->check(CLI::Range(grid::generated_buses_min, grid::generated_buses_max));
-  app.add_option("--grid", options.grid, "A MATPOWER or PSS/E RAW case")->excludes(buses);
+  app.add_option("--grid", options.grid, "A CGMES, MATPOWER or PSS/E RAW case")->excludes(buses);
   app.add_option("--seed", options.settings.seed, "Of whatever is generated");
   app.add_option("--station-count", options.station_count, "How many stations to place")
       ->check(CLI::Range(1, 65534));
