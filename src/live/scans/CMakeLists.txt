@@ -1,0 +1,1 @@
+meridian_library(scans meridian_cases meridian_gateway)

@@ -1,0 +1,1 @@
+meridian_library(cases meridian_state meridian_grid)
