@@ -1,6 +1,11 @@
 #include "cases/solved_case.hpp"
+#include "cli/analog_options.hpp"
 #include "cli/archive_options.hpp"
+#include "cli/readings_options.hpp"
+#include "estimation/files/estimate_file.hpp"
 #include "grid/captions.hpp"
+#include "operations/temporary_folder.hpp"
+#include "scan/file_scan.hpp"
 #include "scans/past_snapshots.hpp"
 
 namespace meridian::cli::case_command {
@@ -10,6 +15,9 @@ constexpr int incomplete_exit_code = 3;
 
 struct Options {
   ArchiveOptions archive;
+  ReadingsOptions files;
+  AnalogOptions analogs;
+  bool is_steady = false;
   std::string at;
   std::filesystem::path out;
 };
@@ -47,24 +55,62 @@ int write(const cases::Snapshot& snapshot, const std::filesystem::path& file) {
   return incomplete_exit_code;
 }
 
-int run(Options& options) {
-  cases::check_case_ending(options.out);
+cases::Snapshot told(scan::ScanState state) {
+  fmt::print("{}", describe(state));
+  return std::move(state.snapshot);
+}
+
+cases::Snapshot from_site(Options& options) {
   const Instant time = parse_time_option("--at", options.at, wall_clock());
-  const std::optional<cases::Snapshot> snapshot = scans::archived_snapshot(options.archive.reader(), time);
+  std::optional<cases::Snapshot> snapshot = scans::archived_snapshot(options.archive.reader(), time);
   if (!snapshot)
     throw Error("the stores that answer have no estimate of the second up to {}", format_time(time));
-  return write(*snapshot, options.out);
+  return *std::move(snapshot);
+}
+
+cases::Snapshot from_files(const Options& options) {
+  const ReadingsOptions& files = options.files;
+  const grid::ModelPtr model = files.load_model();
+  std::optional<scan::FileScan> scan;
+  if (!options.analogs.file.empty())
+    scan.emplace(model, options.analogs.file, options.analogs.with(files.model_error));
+  std::optional<std::pair<Instant, estimation::State>> last;
+  const operations::TemporaryFolder tables("meridian-case");
+  estimation::estimate_file(model, files.readings, files.units(),
+                            {.model_error = files.model_error, .is_steady = options.is_steady}, tables.path,
+                            {}, [&](Instant time, const estimation::State& state) {
+                              last = {time, state};
+                              if (scan) scan->add(time, state);
+                            });
+  if (!last) throw Error("{} has no readings", files.readings.string());
+  return scan ? told(scan->finish()) : cases::snapshot_of(model, last->first, last->second);
 }
 
 Command::Run define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   options->archive.add_site(app);
-  app.add_option("--at", options->at, "UTC, 'now', or before now, as in --at=-10s")
-      ->type_name("TIME")
-      ->required();
+  CLI::Option* at =
+      app.add_option("--at", options->at, "UTC, 'now', or before now, as in --at=-10s")->type_name("TIME");
   app.add_option("--out", options->out, "The case: .m for MATPOWER, .raw for PSS/E or .zip for CGMES")
       ->required();
-  return [options] { return run(*options); };
+  options->files.declare(app);
+  options->analogs.declare(app, "for a case of the scan state");
+  app.add_flag("--steady", options->is_steady, "No reading was taken during a switching or a short circuit");
+  // Either a site and a time, or the files, whose last timestamp it takes.
+  CLI::Option* site = app.get_option("site")->required(false)->needs(at);
+  CLI::Option* readings = app.get_option("--readings")->required(false)->excludes(site);
+  at->needs(site);
+  for (const char* name : {"--grid", "--stations", "--channels"})
+    readings->needs(app.get_option(name)->required(false)->excludes(site));
+  for (const char* name :
+       {"--breakers", "--limits", "--ranges", "--units", "--model-error", "--steady", "--analogs"})
+    app.get_option(name)->excludes(site);
+  return [options, site, readings] {
+    if (site->empty() && readings->empty())
+      throw Error("give a site with --at, or --grid, --stations, --channels and --readings");
+    cases::check_case_ending(options->out);
+    return write(site->empty() ? from_files(*options) : from_site(*options), options->out);
+  };
 }
 
 const Command command("case", "Write the state at a time as a solved power flow case", define);

@@ -4,15 +4,18 @@
 #include "analytics/event_table.hpp"
 #include "base/disk.hpp"
 #include "cells/cut.hpp"
+#include "cli/analog_options.hpp"
 #include "cli/readings_options.hpp"
 #include "estimation/disputes.hpp"
 #include "estimation/files/estimate_file.hpp"
+#include "scan/file_scan.hpp"
 
 namespace meridian::cli::estimate_command {
 namespace {
 
 struct Options : ReadingsOptions {
   std::filesystem::path out, alarms;
+  AnalogOptions analogs;
   int cells = 1;
   bool is_steady = false;
   int threads = static_cast<int>(std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U));
@@ -69,10 +72,16 @@ class FileEvents {
 int run(const Options& options) {
   const grid::ModelPtr model = cut_model(options);
   FileEvents events(model, options.alarms, options.model_error);
+  std::optional<scan::FileScan> scan;
+  if (!options.analogs.file.empty())
+    scan.emplace(model, options.analogs.file, options.analogs.with(options.model_error));
   const estimation::FileSummary summary = estimation::estimate_file(
       model, options.readings, options.units(),
       {.model_error = options.model_error, .threads = options.threads, .is_steady = options.is_steady},
-      options.out, std::bind_front(&FileEvents::add, &events));
+      options.out, std::bind_front(&FileEvents::add, &events),
+      [&](Instant time, const estimation::State& state) {
+        if (scan) scan->add(time, state);
+      });
   fmt::print("Estimated {} timestamp{}{} into {}.\nBuses, on average:", summary.timestamps,
              summary.timestamps == 1 ? "" : "s",
              summary.units == estimation::Units::si ? " of readings in volts and amperes" : "",
@@ -84,6 +93,11 @@ int run(const Options& options) {
   }
   fmt::print(".\n");
   events.write(options.out / "events.csv");
+  if (scan) {
+    const scan::ScanState state = scan->finish();
+    write_tables(options.out, state);
+    fmt::print("{}", describe(state));
+  }
   if (const auto hint =
           estimation::hint_at_sigmas(summary.disputed_share_sum / std::max<double>(summary.timestamps, 1)))
     fmt::print(stderr, "{}.\n", *hint);
@@ -98,6 +112,7 @@ const Command estimate(
           ->required();
       app.add_option("--alarms", options->alarms,
                      "alarms.csv: limits on voltages, angles, flows and frequency");
+      options->analogs.declare(app, "for scan.csv at the last timestamp");
       app.add_option("--cells", options->cells,
                      "Cut the grid as `init` would, and estimate each cell by itself (1)")
           ->check(CLI::Range(1, grid::cells_max));

@@ -13,7 +13,7 @@ namespace meridian::estimation {
 // batches, since starting a thread costs more than a small grid's whole timestamp.
 FileSummary estimate_file(const grid::ModelPtr& model, const std::filesystem::path& readings, Units units,
                           const EstimatorOptions& options, const std::filesystem::path& folder,
-                          const OnStates& on_states) {
+                          const OnStates& on_states, const OnJoined& on_joined) {
   const std::size_t batch_size = 1 + 200'000 / (1 + model->channels.size() + model->network.buses.size());
   FileSummary summary;
   with_readings_file(model, readings, units, Corrections::of_the_row_if_changed, [&](ReadingsFile& file) {
@@ -39,6 +39,7 @@ FileSummary estimate_file(const grid::ModelPtr& model, const std::filesystem::pa
         std::vector<State> each = estimator.estimate_each(timestamp);
         if (on_states) on_states(summary.timestamps, timestamp.time, each);
         states.emplace_back(timestamp.time, estimator.join(std::move(each)));
+        if (on_joined) on_joined(timestamp.time, states.back().second.state);
         ++summary.timestamps;
         for (const Finding& finding : states.back().second.state.findings)
           summary.disputed_share_sum +=

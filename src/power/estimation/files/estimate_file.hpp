@@ -16,11 +16,12 @@ struct FileSummary {
 
 // Is shown each timestamp's states, from cell 1 on. `count` starts from 0 again if the file has to be sorted.
 using OnStates = std::function<void(std::int64_t count, Instant time, std::span<const State> states)>;
+using OnJoined = std::function<void(Instant time, const State& whole)>;
 
 // Estimates every timestamp of a readings file into FOLDER/states.csv and FOLDER/measurements.csv, in the
 // cells that the model is cut into.
 FileSummary estimate_file(const grid::ModelPtr& model, const std::filesystem::path& readings, Units units,
                           const EstimatorOptions& options, const std::filesystem::path& folder,
-                          const OnStates& on_states = {});
+                          const OnStates& on_states = {}, const OnJoined& on_joined = {});
 
 }  // namespace meridian::estimation

@@ -1,0 +1,54 @@
+# Scan states and solved cases
+
+## The problem
+
+With PMUs at a fifth of the substations, the estimate gives a value for 45 to 50% of the buses of the published grids below, and no command could hand a state to a contingency analysis. SCADA's MW, Mvar and kV cover the rest. They have no common timestamp, and a trial had shown that a stale scan puts buses up to 0.29 pu off. So they get a record of their own, and never enter an estimate.
+
+## A solved case
+
+Each bus injects what the state's voltages and taps imply, so the case solves exactly by construction. The price is that the model's error shows as small loads at buses that have none. The command names the largest, which was 65 MVA on ACTIVSg2000 and 17 MVA on the Polish grid, with impedances up to 2% off. Removing those loads would move the state, so they stay.
+
+A Newton power flow in SciPy, which shares no code with Meridian, moved the cases of those two grids by under 1e-12 pu. ANDES 1.10 read the MATPOWER and RAW cases of a running site of 200 buses, and converged in two iterations to within 7e-5 pu, at the five digits that it prints. No outside tool has read the CGMES case. Only Meridian's own importer has.
+
+A site doesn't keep the mRIDs of terminals, which SSH and SV files refer to. So the zip has an EQ and a TP of its own. An estimated tap also lies between steps, which a user's EQ couldn't hold.
+
+The first version gave a bus with no generator the rule for a plant that has started, and so dropped any positive injection there. The outside power flow showed it as a move of 0.0009 pu.
+
+## The solve
+
+| Option | Outcome |
+|---|---|
+| One linear solve, with rows of the form current − y × voltage = 0 | The prototype. Its coefficients change with each scan, so the solver would have to be laid out again each time. It can't take a kV as a reading, so with taps a step or two off, 9 to 19% of its buses left five sigmas. |
+| The same with the estimate's inner nodes for taps | Not built. That node is complex, so it frees a transformer's angle by as much as its ratio, and a kV can't give that back. |
+| Gauss and Newton's method on real unknowns | Not built. It needs a second factorisation with a selected inverse, and a count of operations suggested 0.3 s or more. |
+| Two complex solves a step, one for angles and one for magnitudes | Chosen. The rows are fixed, a power becomes a current at the last voltage, and the estimate's solver does all the linear algebra. |
+
+The chosen way iterates, so it could fail to settle. A bus's last move is therefore part of its sigma. The largest grids took 14 steps in all, the tests for bad data included.
+
+Observability is the estimate's exact test, on the network without shunts or ratios. With them, the currents at both ends of a charged line would seem to give an angle that they were themselves made from.
+
+The estimate enters as the fitted values of the channels that it used. Its voltages can't serve as readings, because their errors are strongly correlated: ten buses behind one unknown tap would together seem to know that tap.
+
+Anchored and checked buses are held only in the last steps. Held during the tests, their errors would condemn sound analogs on short branches. The move that holding them causes is added to each sigma.
+
+## Figures
+
+`tests/cluster/scan_scene.py CASE FOLDER` prints these, from one seed. PMUs are at a fifth of the substations, with fixed errors of 0.3%. Nine places in ten have an analog, with errors of 2% and 1 MVA, and 2% of the analogs are 10 to 50 sigmas off. Impedances are up to 2% off, and a quarter of the taps up to two steps. The shares count every bus, also those that nothing can check.
+
+| Grid | With a value | Within 3 sigmas and 0.01 pu: kV 0.2% off | kV 0.5% off | Gross errors named | Sound analogs named |
+|---|---|---|---|---|---|
+| ACTIVSg2000 | 99.95% | 99.65% | 98.65% | 333 of 343 | 4 of 16,169 |
+| Polish 2383 | 99.92% | 99.96% | 100% | 320 of 321 | 5 of 15,787 |
+| Polish 2746 | 99.96% | 100% | 99.96% | 391 of 392 | 4 of 17,906 |
+| ACTIVSg10k | 99.95% | 99.38% | 98.81% | 1,232 of 1,260 | 18 of 65,427 |
+| PEGASE 9241 | 99.99% | 99.94% | 99.97% | 1,504 of 1,539 | 20 of 77,557 |
+| IEEE 300 | 100% | 96.33% | 95.67% | 39 of 39 | 3 of 2,193 |
+| Generated, 11,000 | 99.98% | 99.92% | 99.89% | 1,363 of 1,395 | 24 of 72,745 |
+
+The other columns are from the runs with kV 0.5% off. The aim was 99%, and three grids miss it there. On the two ACTIVSg grids 99.7% of the buses are within three sigmas, and the misses are of 0.01 pu. A bus behind an unknown tap has only its own kV for a magnitude, so a meter that is 0.5% off leaves it beyond 0.01 pu one time in twenty. A gross error in such a meter passes for a tap, and put one bus 0.17 pu off. Those analogs are listed as ones that nothing checks. IEEE 300 misses with either meter, and that was not looked into.
+
+In the cases of ACTIVSg2000 and the Polish grid, 99% of the flows were within 1.8% and 2.6% of their ratings. The worst were 26% and 14% off.
+
+`scan_bench` took 134 to 194 ms of one core for a scan of 11,000 buses and 72,829 analogs, on a busy machine. Analysing a new network first took 292 ms more.
+
+A wrong guess: the first run on the generated grid had only 95% within three sigmas. The trial had moved taps that this model declares fixed. A tap that is wrongly declared fixed does spoil a scan state.

@@ -1,0 +1,1 @@
+meridian_library(scan meridian_cases meridian_estimation)
