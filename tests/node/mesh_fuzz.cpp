@@ -53,9 +53,10 @@ struct Rig {
   void serve(const site::Site& site, Role role) {
     ports.push_back(net::Socket::listen_tcp({"127.0.0.1", 0}).local_port());
     meshes
-        .emplace_back(loop, std::make_shared<site::Site>(site),
-                      site::NodeSpec{99, "self", role, "", "", "127.0.0.1", ports.back()},
-                      credentials.tls(role, "self"), [] { return "{}"; })
+        .emplace_back(
+            loop, std::make_shared<site::Site>(site),
+            site::NodeSpec{99, "self", role, "", "", "127.0.0.1", ports.back()},
+            credentials.tls(role, "self"), [] { return "{}"; }, [](const node::Access&) {})
         .start(listeners.emplace_back());
   }
 

@@ -10,6 +10,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "net/socket.hpp"
+
 namespace meridian::net {
 namespace {
 
@@ -27,10 +29,7 @@ bool is_abandoned(bufferevent* socket) {
 
 // 0 if the connection has been reset.
 std::uint32_t address_of(bufferevent* socket) {
-  sockaddr_in peer{};
-  socklen_t size = sizeof peer;
-  ::getpeername(bufferevent_getfd(socket), reinterpret_cast<sockaddr*>(&peer), &size);
-  return peer.sin_addr.s_addr;
+  return remote_end_of(bufferevent_getfd(socket)).sin_addr.s_addr;
 }
 
 bool has_left_without_a_word(bufferevent* socket) {

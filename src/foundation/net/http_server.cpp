@@ -91,6 +91,7 @@ HttpExchange::HttpExchange(evhttp_request* request, HttpDoor& door) : request_(r
   evbuffer* input = evhttp_request_get_input_buffer(request);
   body.resize(evbuffer_get_length(input));
   evbuffer_remove(input, body.data(), body.size());
+  if (const char* host = request->remote_host) address = host;
   if (const SSL* session = bufferevent_openssl_get_ssl(socket_of(request))) peer = peer_identity(session);
 
   const auto on_close = [](evhttp_connection* connection, void* self) {

@@ -39,6 +39,7 @@ class HttpExchange {
   HttpFields query;
   HttpFields headers;  // Names in lower case.
   std::string body;
+  std::string address;           // The client's, without its port.
   std::optional<Identity> peer;  // If the client showed a certificate. The caller checks for revocation.
 
   HttpFields common_reply_headers;  // Sent with whatever the answer turns out to be.

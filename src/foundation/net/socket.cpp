@@ -106,10 +106,10 @@ std::uint16_t Socket::local_port() const {
   return ntohs(endpoint.sin_port);
 }
 
-Endpoint Socket::remote() const {
+Endpoint remote_end_of(int descriptor) {
   Endpoint endpoint{};
   socklen_t size = sizeof endpoint;
-  getpeername(descriptor_, reinterpret_cast<sockaddr*>(&endpoint), &size);
+  getpeername(descriptor, reinterpret_cast<sockaddr*>(&endpoint), &size);
   return endpoint;
 }
 

@@ -23,6 +23,7 @@ using Endpoint = sockaddr_in;
 // May block on a name server, so a running loop uses a Lookup. Throws Error.
 Endpoint resolve(const Address& address);
 Address address_of(const Endpoint& endpoint);
+Endpoint remote_end_of(int descriptor);  // All zero once the connection has been reset.
 
 // Where a server known as `host` listens: there if that is loopback, and otherwise on every interface.
 Address listening_address(const std::string& host, std::uint16_t port);
@@ -46,7 +47,7 @@ class Socket {
 
   [[nodiscard]] int descriptor() const { return descriptor_; }
   [[nodiscard]] std::uint16_t local_port() const;
-  [[nodiscard]] Endpoint remote() const;
+  [[nodiscard]] Endpoint remote() const { return remote_end_of(descriptor_); }
   [[nodiscard]] Socket duplicate()
       const;  // The connection or port lasts until both are closed. Throws Error.
   int release() { return std::exchange(descriptor_, -1); }

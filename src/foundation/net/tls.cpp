@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "base/log.hpp"
+#include "net/socket.hpp"
 
 namespace meridian::net {
 namespace {
@@ -96,9 +97,10 @@ std::string subject_field(const X509* certificate, int field) {
 
 }  // namespace
 
-Tls::Tls(Credential credential, Peers peers)
+Tls::Tls(Credential credential, Peers peers, OnRefusal on_refusal)
     : credential_(std::move(credential)),
       peers_(peers),
+      on_refusal_(std::move(on_refusal)),
       loaded_version_(version_of(credential_)),
       context_(load_context(credential_, peers_)) {}
 
@@ -136,7 +138,21 @@ void Tls::refresh() const {
 
 SslPtr Tls::new_session() const {
   refresh();
-  return {SSL_new(context().get()), SSL_free};
+  SslPtr session{SSL_new(context().get()), SSL_free};
+  if (!on_refusal_) return session;
+  // Whoever shakes hands holds this object.
+  SSL_set_app_data(session.get(), &on_refusal_);
+  SSL_set_info_callback(session.get(), [](const SSL* own, int where, int alert) {
+    // OpenSSL calls it an error of decoding when a client just hangs up, as commands do with spare links.
+    if ((where & SSL_CB_ALERT) == 0 || alert >> 8 != SSL3_AL_FATAL || (alert & 0xFF) == SSL_AD_DECODE_ERROR ||
+        SSL_is_server(own) == 0 || SSL_is_init_finished(own) != 0)
+      return;
+    (*static_cast<const OnRefusal*>(SSL_get_app_data(own)))(
+        address_of(remote_end_of(SSL_get_fd(own))).host,
+        fmt::format("{}{}", (where & SSL_CB_READ) != 0 ? "the client says " : "",
+                    SSL_alert_desc_string_long(alert)));
+  });
+  return session;
 }
 
 // It checks no signature, since a concentrator asks this of thousands of links at once.

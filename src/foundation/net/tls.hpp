@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -26,7 +27,11 @@ class Tls {
     pinned,
   };
 
-  explicit Tls(Credential credential, Peers peers = Peers::of_the_site);  // Throws Error.
+  // Of a client's handshake that either end broke off with an alert. It is called on the handshake's thread.
+  using OnRefusal = std::function<void(const std::string& address, const std::string& cause)>;
+
+  explicit Tls(Credential credential, Peers peers = Peers::of_the_site,
+               OnRefusal on_refusal = {});  // Throws Error.
 
   [[nodiscard]] Peers peers() const { return peers_; }
 
@@ -48,6 +53,7 @@ class Tls {
 
   Credential credential_;
   Peers peers_;
+  OnRefusal on_refusal_;
   mutable std::mutex loading_;   // Guards the next.
   mutable std::string failure_;  // Of the last load.
   mutable std::mutex mutex_;     // Guards the next two, and is never held while a file is read.

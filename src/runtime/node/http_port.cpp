@@ -6,8 +6,8 @@
 namespace meridian::node {
 
 HttpPort::HttpPort(site::SitePtr site, const site::NodeSpec& self, const net::TlsPtr& tls, Metrics& metrics,
-                   const MakeFrontend& make_frontend)
-    : site_(std::move(site)), metrics_(metrics) {
+                   NoteAccess note_access, const MakeFrontend& make_frontend)
+    : site_(std::move(site)), metrics_(metrics), note_access_(std::move(note_access)) {
   net::run_on(thread_.loop(), [&] {
     const auto may_send_scans = [this](std::string_view token, const std::optional<Identity>& peer) {
       const std::optional<Identity> user = token.empty() ? peer : site::authenticate_token(*site_, token);
@@ -17,7 +17,7 @@ HttpPort::HttpPort(site::SitePtr site, const site::NodeSpec& self, const net::Tl
         thread_.loop(), net::listening_address(self.host, self.http_port), site_->trial ? nullptr : tls,
         [this](const auto& exchange) { serve(exchange); }, may_send_scans);
     if (make_frontend) frontend_ = make_frontend(thread_.loop(), site_, self, tls);
-    if (frontend_) frontend_->start(metrics_);
+    if (frontend_) frontend_->start(metrics_, note_access_);
   }).get();
 }
 
@@ -55,10 +55,13 @@ void HttpPort::serve(const std::shared_ptr<net::HttpExchange>& exchange) {
   const bool allowed = site_->trial
                            ? exchange->names_loopback()
                            : peer && is_user(peer->role) && !site_->revoked_serials.contains(peer->serial);
+  const std::string user = peer ? peer->name : allowed ? "trial" : "";
   if (exchange->path == "/metrics" && allowed) {
+    note_access_({Access::Kind::sign_in, user, exchange->address, "metrics"});
     return exchange->respond(200, {{"Content-Type", "text/plain; version=0.0.4"}}, metrics_.render());
   }
   if (frontend_) return frontend_->on_request(exchange);
+  if (!allowed) note_access_({Access::Kind::refusal, user, exchange->address, "HTTP: no user's certificate"});
   exchange->respond(allowed ? 404 : 403, {{"Content-Type", "text/plain"}},
                     "This node serves only /metrics, to holders of a user's certificate.\n");
 }

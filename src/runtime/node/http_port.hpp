@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/http_server.hpp"
+#include "node/access.hpp"
 #include "node/metrics.hpp"
 
 namespace meridian::node {
@@ -9,7 +10,7 @@ namespace meridian::node {
 class Frontend {
  public:
   virtual ~Frontend() = default;
-  virtual void start(Metrics& /*metrics*/) {}  // Before any other call.
+  virtual void start(Metrics& /*metrics*/, const NoteAccess& /*note_access*/) {}  // Before any other call.
   // Every request except one for /metrics that the port has already allowed.
   virtual void on_request(const std::shared_ptr<net::HttpExchange>& exchange) = 0;
   virtual void on_site(site::SitePtr site) = 0;
@@ -27,7 +28,7 @@ class HttpPort {
  public:
   // `make_frontend` may be empty.
   HttpPort(site::SitePtr site, const site::NodeSpec& self, const net::TlsPtr& tls, Metrics& metrics,
-           const MakeFrontend& make_frontend);
+           NoteAccess note_access, const MakeFrontend& make_frontend);
   ~HttpPort();
 
   void adopt_site(site::SitePtr site);
@@ -39,6 +40,7 @@ class HttpPort {
 
   site::SitePtr site_;
   Metrics& metrics_;
+  NoteAccess note_access_;
   net::LoopThread thread_{"http", Precedence::low};
   std::optional<net::HttpServer> server_;
   std::unique_ptr<Frontend> frontend_;

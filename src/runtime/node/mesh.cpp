@@ -54,12 +54,13 @@ Digest name_of(const net::Stream& stream) { return stream.export_key("meridian c
 }  // namespace
 
 Mesh::Mesh(net::Loop& loop, site::SitePtr site, site::NodeSpec self, net::TlsPtr tls,
-           std::function<std::string()> status)
+           std::function<std::string()> status, NoteAccess note_access)
     : loop_(loop),
       site_(std::move(site)),
       self_(std::move(self)),
       tls_(std::move(tls)),
       status_(std::move(status)),
+      note_access_(std::move(note_access)),
       clock_(self_.role),
       // Serving users is a gateway's real work.
       user_turns_(loop, self_.role == Role::gateway ? 1 : 5,
@@ -143,6 +144,16 @@ std::size_t Mesh::undelivered_bytes(Peer to) const {
 const Identity* Mesh::identity_of(Peer peer) const {
   const auto found = up_.find(peer);
   return found != up_.end() && !found->second->suspect_since ? &found->second->stream->peer() : nullptr;
+}
+
+// A gateway records for whom it reads.
+void Mesh::note_read(Peer user, Access read) {
+  const Link* link = find(user);
+  if (link == nullptr || !link->stream->is_open() || !is_user(link->stream->peer().role)) return;
+  read.user = link->stream->peer().name;
+  read.address = net::address_of(link->stream->socket().remote()).host;
+  read.occasion = link->id;
+  note_access_(std::move(read));
 }
 
 void Mesh::disconnect(Peer peer) {
@@ -293,10 +304,20 @@ void Mesh::join_control(Link& control, const JoinControl& join) {
 
 void Mesh::on_accepted(const net::ConnectionPtr& connection) {
   const auto peer = admit(connection->peer, last_link_id_ + 1);
-  if (!peer && is_dismissed(*site_, connection->peer))
-    return net::Stream(loop_, connection, {}, {}).send(encode(Dismissal{}));
-  if (!peer || !tls_->still_trusts(connection->session.get())) return;
-  if (is_user(peer->role) && !has_room_for(peer->role, connection->peer)) return;
+  const auto note = [&](Access::Kind kind, const std::string& what) {
+    note_access_({kind, connection->peer.name, net::address_of(connection->socket.remote()).host, what});
+  };
+  if (!peer || !tls_->still_trusts(connection->session.get())) {
+    note(Access::Kind::refusal, fmt::format("a link as {}, which its certificate doesn't allow now",
+                                            to_string(connection->peer.role)));
+    if (!peer && is_dismissed(*site_, connection->peer))
+      net::Stream(loop_, connection, {}, {}).send(encode(Dismissal{}));
+    return;
+  }
+  if (is_user(peer->role) && !has_room_for(peer->role, connection->peer))
+    return note(Access::Kind::refusal, "too many links");
+  if (is_user(connection->peer.role))
+    note(Access::Kind::sign_in, fmt::format("a link as {}", to_string(peer->role)));
   if (is_user(peer->role) && self_.role == Role::gateway) connection->socket.hold_little_unsent();
   Link& link = add_link();
   link.peer = *peer;

@@ -30,11 +30,12 @@ class Mesh {
 
   // `status` answers a status request, as JSON.
   Mesh(net::Loop& loop, site::SitePtr site, site::NodeSpec self, net::TlsPtr tls,
-       std::function<std::string()> status);
+       std::function<std::string()> status, NoteAccess note_access);
 
   void start(Node& node);  // Before the loop runs.
 
   [[nodiscard]] Instant now() const { return clock_.now(wall_clock(), unslewed_.now()); }
+  [[nodiscard]] const site::Site& site() const { return *site_; }
   [[nodiscard]] std::vector<std::string> linked_nodes() const;
 
   // As in Host.
@@ -52,6 +53,7 @@ class Mesh {
   [[nodiscard]] Duration unslewed_time() const { return unslewed_.now(); }
   [[nodiscard]] bool time_is_in_doubt() const { return clock_.is_in_doubt(unslewed_.now()); }
   [[nodiscard]] const Identity* identity_of(Peer peer) const;
+  void note_read(Peer user, Access read);
   void disconnect(Peer peer);
   void adopt_site(site::SitePtr site);
 
@@ -137,6 +139,7 @@ class Mesh {
   net::TlsPtr tls_;
   Node* node_ = nullptr;
   std::function<std::string()> status_;
+  NoteAccess note_access_;
   ClusterClock clock_;
   UnslewedClock unslewed_;  // Its steady clock.
   LinkId last_link_id_ = 0;

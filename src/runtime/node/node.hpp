@@ -15,6 +15,7 @@
 
 #include "base/codec.hpp"
 #include "base/disk.hpp"
+#include "node/access.hpp"
 #include "node/reports_seal.hpp"
 #include "node/stations_time.hpp"
 #include "site/site.hpp"
@@ -96,6 +97,10 @@ class Host {
   // A node that is cut off can't know who has been removed, so its HTTP port then tells users little.
   virtual void note_cut_off(bool /*is_cut_off*/) {}
 
+  // For the record of access. The host adds who that user is.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep it.
+  virtual void note_read(Peer /*user*/, Access /*read*/) {}
+
   // While this holds, its live workers give way to the nodes that feed it, if those share its machine.
   virtual void note_sources_behind(bool /*are_behind*/) {}
 
@@ -176,6 +181,9 @@ class Node {
   // For a store, as it confirms an estimator's model, and then for that estimator.
   virtual ReportsSeal seal_reports(Instant /*now*/) { return {}; }
   virtual void on_reports_seal(Peer /*store*/, const ReportsSeal& /*seal*/) {}
+  // New or changed lines of the record of access. It is also called with none, after the site has changed.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): overrides keep it.
+  virtual void on_access(const site::Site& /*site*/, std::vector<AccessLine> /*lines*/) {}
   // A JSON object for `meridian status` and the console, with at least "ready".
   [[nodiscard]] virtual nlohmann::json status(Instant now) const = 0;
 };

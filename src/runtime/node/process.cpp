@@ -10,6 +10,7 @@
 #include "base/log.hpp"
 #include "base/team.hpp"
 #include "base/trace.hpp"
+#include "node/access_desk.hpp"
 #include "node/mesh.hpp"
 #include "node/metrics.hpp"
 #include "node/stall_guard.hpp"
@@ -41,11 +42,17 @@ class ProcessHost final : public Host {
   ProcessHost(const site::SitePtr& site, const site::NodeSpec& self, const Program& program)
       : self_(self.id),
         precedence_(precedence_of(self.role)),
-        tls_(std::make_shared<net::Tls>(site->credential_of(self.name))),
+        tls_(std::make_shared<net::Tls>(site->credential_of(self.name), net::Tls::Peers::of_the_site,
+                                        [this](const std::string& address, const std::string& cause) {
+                                          desk_.note({Access::Kind::refusal, "", address, "TLS: " + cause});
+                                        })),
+        desk_(self.name, [this](std::vector<AccessLine> lines) { record(std::move(lines)); }),
         wake_timer_(loop_, [this] { wake(); }),
         // The ports come before the disk: a second process with this name stops here, and touches no file.
-        mesh_(loop_, site, self, tls_, [this] { return status().dump(-1, ' ', false, json_errors); }),
-        http_(site, self, tls_, metrics_, program.make_frontend),
+        mesh_(
+            loop_, site, self, tls_, [this] { return status().dump(-1, ' ', false, json_errors); },
+            note_access()),
+        http_(site, self, tls_, metrics_, note_access(), program.make_frontend),
         disk_(open_disk(site->data_folder(self))),
         node_(program.make_node(*this, site)) {
     set_precedence(precedence_);  // Not before: starting up is long work.
@@ -108,8 +115,10 @@ class ProcessHost final : public Host {
   void adopt_site(site::SitePtr site) override {
     mesh_.adopt_site(site);
     http_.adopt_site(std::move(site));
+    record({});
   }
 
+  void note_read(Peer user, Access read) override { mesh_.note_read(user, std::move(read)); }
   void note_cut_off(bool is_cut_off) override { http_.note_cut_off(is_cut_off); }
 
   void note_sources_behind(bool are_behind) override { let_solving_yield(are_behind); }
@@ -142,11 +151,21 @@ class ProcessHost final : public Host {
  private:
   static constexpr auto json_errors = nlohmann::json::error_handler_t::replace;
 
+  NoteAccess note_access() { return std::bind_front(&AccessDesk::note, &desk_); }
+
+  void record(std::vector<AccessLine> lines) {
+    loop_.post([this, lines = std::move(lines)] { node_->on_access(mesh_.site(), lines); });
+  }
+
   void wake() {
     wake_time_.reset();
     const Instant now = mesh_.now();
     was_time_backed_ = was_time_backed_ || !mesh_.time_is_tentative();
-    if (was_time_backed_) http_.note_machine_lead(wall_clock() - now);
+    if (was_time_backed_) {
+      const Duration lead = wall_clock() - now;
+      http_.note_machine_lead(lead);
+      desk_.set_machine_lead(lead);
+    }
     node_->on_wake(now);
   }
 
@@ -171,6 +190,7 @@ class ProcessHost final : public Host {
   Metrics metrics_;
   std::optional<Team> senders_;
   net::Loop loop_;
+  AccessDesk desk_;  // Before the ports, whose threads use it.
   net::Timer wake_timer_;
   std::optional<Instant> wake_time_;
   bool was_time_backed_ = false;

@@ -28,6 +28,12 @@ void Book::forget_through(std::uint64_t place) {
   while (!entries_.empty() && entries_.begin()->first <= place) erase(entries_.begin()->first);
 }
 
+void Book::forget_if(const std::function<bool(const Entry&)>& is_past) {
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    if (const auto& [place, entry] = *next++; is_past(entry)) erase(place);
+  }
+}
+
 const Entry* Book::find(const Entry::Key& key) const {
   const auto found = places_.find(key);
   return found != places_.end() ? &entries_.at(found->second) : nullptr;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -16,6 +17,7 @@ class Book {
   // Incidents have an eighth of it, and past that the oldest of them go.
   bool merge(const Entry& entry);
   void forget_through(std::uint64_t place);
+  void forget_if(const std::function<bool(const Entry&)>& is_past);
 
   [[nodiscard]] const Entry* find(const Entry::Key& key) const;
   [[nodiscard]] std::uint64_t place_of(const Entry::Key& key) const {  // 0 if it has none.
@@ -37,5 +39,10 @@ class Book {
   std::map<Entry::Key, std::uint64_t> places_;
   std::set<std::pair<Instant, std::uint64_t>> incidents_;  // Their places, oldest first.
 };
+
+// No line of the record of access is dropped for room. Its writers' rations bound it.
+inline Book blank_book(Volume volume) {
+  return volume == Volume::access ? Book(std::numeric_limits<std::size_t>::max()) : Book();
+}
 
 }  // namespace meridian::logbook

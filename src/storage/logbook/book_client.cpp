@@ -14,7 +14,7 @@ constexpr std::size_t window_entries = 660, window_bytes = 2 << 20;
 void BookClient::on_link_up(NodeId store) {
   Link& link = links_[store];
   link = {.cursor = link.cursor, .is_ready = true, .has_failed = link.has_failed};
-  network_.send(store, encode(Ask{span_, link.cursor, volume_}));
+  if (span_.until != nothing_span.until) network_.send(store, encode(Ask{span_, link.cursor, volume_}));
   offer(store);
 }
 
@@ -64,6 +64,7 @@ void BookClient::on_message(NodeId store, ByteView message) {
   Link& link = links_[store];
   if (!link.is_ready) return;
   if (kind_of(message) == Synced::kind) return on_synced(store, decode<Synced>(message).number);
+  if (kind_of(message) == AccessSynced::kind) return on_synced(store, decode<AccessSynced>(message).number);
   if (kind_of(message) != Page::kind) return;
   const auto page = decode<Page>(message);
   link.cursor = page.end;

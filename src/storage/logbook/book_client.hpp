@@ -65,7 +65,7 @@ class BookClient : public LinkListener {
   std::set<Entry::Key> untold_;
   std::function<void(const Entry&)> on_news_;
   Volume volume_;
-  Book book_;
+  Book book_ = blank_book(volume_);
   // A place is the number of its Put. If it overflows, its note of what was dropped is saved with the rest.
   Book outbox_;
   std::uint64_t saved_through_ = 0;

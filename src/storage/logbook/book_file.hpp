@@ -1,7 +1,7 @@
 #pragma once
 
-// A store's file `logbook` or `switching`: each entry as an archive::record_file_of, after a mark and its
-// size. Calls with a disk block, and throw DiskError.
+// A store's file `logbook`, `switching` or `access`: each entry as an archive::record_file_of, after a mark
+// and its size. Calls with a disk block, and throw DiskError.
 
 #include "base/disk.hpp"
 #include "logbook/messages.hpp"
@@ -14,6 +14,7 @@ struct BookFile {
 };
 
 constexpr const char* file_name_of(Volume volume) {
+  if (volume == Volume::access) return "access";
   return volume == Volume::events ? "logbook" : "switching";
 }
 Bytes encode_entries(std::span<const Entry> entries);

@@ -77,6 +77,13 @@ void BookKeeper::answer_proposals() {
 
 void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
   const Role role = role_of(from);
+  if (volume_ == Volume::access) {
+    if (!is_node(from.role) || host_.identity_of(from) == nullptr)
+      throw Malformed("a {} may not write the record of access", to_string(role));
+    access_rules_.take(put.entry, *host_.identity_of(from), book_);
+    unsaved_puts_[from] = put.number;
+    return;
+  }
   const Topic topic = put.entry.topic;
   const bool is_trusted = role == Role::gateway || role == Role::estimator;  // The latter hands reports back.
   const bool may = volume_ == Volume::switching
@@ -135,6 +142,12 @@ void BookKeeper::on_tick() {
   answer_proposals();
   answer();
   save();
+}
+
+void BookKeeper::expire_accesses(Instant now) {
+  if (!is_caught_up_ || (expired_at_ && host_.steady_time() - *expired_at_ < 6h)) return;
+  expired_at_ = host_.steady_time();
+  access_rules_.expire(now, book_);
 }
 
 void BookKeeper::on_loss(Span span) {
@@ -243,7 +256,7 @@ void BookKeeper::load() {
 }
 
 void BookKeeper::take_file(Instant now, const BookFile& file) {
-  const Book early = std::exchange(book_, Book());
+  const Book early = std::exchange(book_, blank_book(volume_));
   std::size_t bytes = 0;
   for (const Entry& entry : file.entries) {
     book_.merge(entry);
@@ -297,7 +310,9 @@ void BookKeeper::save() {
           synced_.add(std::move(*entries), skips_versions, now, site_->settings.deadline + 1s);
           answer();
         }
-        for (const auto& [peer, number] : std::exchange(saving_puts_, {})) host_.send(peer, Synced{number});
+        for (const auto& [peer, number] : std::exchange(saving_puts_, {}))
+          volume_ == Volume::access ? host_.send(peer, AccessSynced{number})
+                                    : host_.send(peer, Synced{number});
         answer_proposals();
         save();
       });

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "logbook/access_entries.hpp"
 #include "logbook/book.hpp"
 #include "logbook/book_file.hpp"
 #include "logbook/report_timeline.hpp"
@@ -25,6 +26,7 @@ class BookKeeper {
   void on_message(Instant now, node::Peer from, ByteView message);
   void forget(node::Peer peer);  // When its link comes or goes.
   void on_tick();
+  void expire_accesses(Instant now);  // Call it often.
   // Until the store has caught up, it may not know that three disks were lost, and with them what came
   // before.
   void on_store_caught_up() { knows_losses_ = true; }
@@ -75,7 +77,9 @@ class BookKeeper {
   const site::SitePtr& site_;
   Volume volume_;
   node::Worker* worker_ = nullptr;
-  Book book_;
+  Book book_ = blank_book(volume_);
+  AccessRules access_rules_;
+  std::optional<Duration> expired_at_;
   ReportTimeline synced_;
   std::optional<std::uint64_t> place_when_read_;  // When it had read all that the others have.
   // 0 until the file has been tried. Then odd if it was read, and even if it is unusable.

@@ -24,6 +24,7 @@ enum class Topic : std::uint8_t {
   provisional,    // An event that no saved head had when it was told. With no body, it is over and done with.
   partial_watch,  // As `watch`, but with the blind spots that its body has.
   darkness,       // The buses that had no value at some time in a span. These are the first to be dropped.
+  access,         // See access_entries.hpp.
 };
 
 struct Entry {
@@ -58,5 +59,6 @@ struct Span {
 // Incidents are read by their count, whatever their age. So they are all filed at the first instant, where
 // readers of events don't get them. Their `updated` tells their age.
 constexpr Span incidents_span{Instant{}, Instant{} + 1us};
+constexpr Span nothing_span{Instant{}, Instant{}};  // For those who only write.
 
 }  // namespace meridian::logbook

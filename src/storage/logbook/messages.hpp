@@ -7,8 +7,9 @@ namespace meridian::logbook {
 
 constexpr int copies = 3;
 
-// The first shard keeps the events. Every shard keeps SCADA's reports, for the estimators that use it.
-enum class Volume : std::uint8_t { events, switching };
+// The first shard keeps the events. Every shard keeps SCADA's reports, for the estimators that use it, and
+// the record of access of the nodes that write to it.
+enum class Volume : std::uint8_t { events, switching, access };
 
 // How far a reader has come in one start of one store.
 struct Cursor {
@@ -52,6 +53,13 @@ struct Put {
 // Every Put of this link up to that one is synced.
 struct Synced {
   static constexpr std::uint8_t kind = 0xB3;
+  std::uint64_t number = 0;
+  MERIDIAN_FIELDS(number)
+};
+
+// The same for the record of access, which shares its links with the other volumes.
+struct AccessSynced {
+  static constexpr std::uint8_t kind = 0xB6;
   std::uint64_t number = 0;
   MERIDIAN_FIELDS(number)
 };

@@ -11,6 +11,7 @@
 #include "store/coverage/loss_teller.hpp"
 #include "store/far_links.hpp"
 #include "store/read/side_files.hpp"
+#include "store/read/users_reads.hpp"
 #include "store/receipts/auditor.hpp"
 #include "store/receipts/inventory.hpp"
 #include "store/repair/repair.hpp"
@@ -101,6 +102,9 @@ class Store final : public node::Node {
     if (far_links_.has(from) && std::ranges::count(kinds_between_groups, kind_of(message)) == 0) return;
     if (logbook_.takes(message)) return logbook_.on_message(now, from, message);
     if (switching_.takes(message)) return switching_.on_message(now, from, message);
+    if (accesses_.takes(message)) return accesses_.on_message(now, from, message);
+    if (auto read = is_user(from.role) ? read_asked_by(message, *site_) : std::nullopt)
+      host_.note_read(from, std::move(*read));
     const bool from_store = from.role == Role::store;
     const bool may_read = from_store || from.role == Role::gateway || is_user(from.role);
     const bool may_back_up = from.role == Role::administrator;
@@ -247,16 +251,19 @@ class Store final : public node::Node {
       keeper_.on_tick(now);
       writers_.on_tick();
       if (has_caught_up()) {
-        if (const auto until = wiped_until()) {
-          logbook_.on_loss({{}, start_of(*until)});
-          if (coverage_.doubted()) coverage_.on_wipe(*until);  // New disks get no `origin`.
+        const auto until = wiped_until();
+        if (until && coverage_.doubted()) coverage_.on_wipe(*until);  // New disks get no `origin`.
+        const auto outage = coverage_.last_outage();
+        for (logbook::BookKeeper* keeper : {&logbook_, &accesses_}) {
+          if (until) keeper->on_loss({{}, start_of(*until)});
+          if (outage) keeper->on_loss({start_of(outage->from), start_of(outage->until)});
+          keeper->on_store_caught_up();
         }
-        if (const auto outage = coverage_.last_outage())
-          logbook_.on_loss({start_of(outage->from), start_of(outage->until)});
-        logbook_.on_store_caught_up();
       }
       logbook_.on_tick();
       switching_.on_tick();
+      accesses_.on_tick();
+      accesses_.expire_accesses(now);
       loss_teller_.tell();
       note_old_disks();
       repair_.on_tick(now, pressure_.read(host_.steady_time()));
@@ -294,7 +301,8 @@ class Store final : public node::Node {
                           {"accepting", !problem},
                           {"caught_up", has_caught_up() && has_saved_summaries()},
                           {"three_copies", has_three_copies()},
-                          {"logbook_caught_up", logbook_.is_caught_up() && switching_.is_caught_up()},
+                          {"logbook_caught_up",
+                           logbook_.is_caught_up() && switching_.is_caught_up() && accesses_.is_caught_up()},
                           {"repair_done", repair_.is_done() && has_saved_other_records()},
                           {"repair_lacks_room", repair_.lacks_room()},
                           {"receipts_done", auditor_.is_done(now)},
@@ -387,7 +395,8 @@ class Store final : public node::Node {
 
   // A roster change lets a store go on the others' word, which must cover events and SCADA's reports too.
   [[nodiscard]] bool has_saved_other_records() const {
-    return has_saved_summaries() && logbook_.has_saved_catch_up() && switching_.has_saved_catch_up();
+    return has_saved_summaries() && logbook_.has_saved_catch_up() && switching_.has_saved_catch_up() &&
+           accesses_.has_saved_catch_up();
   }
 
   // Where none outlasts its blocks, all can be made again.
@@ -425,6 +434,7 @@ class Store final : public node::Node {
     writers_.on_link_down(peer);
     logbook_.forget(peer);
     switching_.forget(peer);
+    accesses_.forget(peer);
     coverage_.on_link_down(peer);
     if (peer.role == Role::estimator) keeper_.accounts().on_link_down(static_cast<NodeId>(peer.id));
     if (peer.role != Role::store) return;
@@ -478,6 +488,7 @@ class Store final : public node::Node {
   Repair repair_;
   agreement::SpareLedgers ledgers_;
   logbook::BookKeeper logbook_{host_, site_}, switching_{host_, site_, logbook::Volume::switching};
+  logbook::BookKeeper accesses_{host_, site_, logbook::Volume::access};
   Summaries summaries_{host_, site_, segment_store_, keeper_, std::bind_front(&Store::send_errand, this)};
   SummaryService summary_service_{host_,  summaries_, segment_store_, open_,
                                   reads_, coverage_,  inventory_,     standing_};

@@ -8,6 +8,7 @@
 #include "concentrator/concentrator.hpp"
 #include "devices/kept_sockets.hpp"
 #include "gateway/gateway.hpp"
+#include "logbook/access_writer.hpp"
 #include "node/process.hpp"
 #include "operations/upgrade/succession.hpp"
 #include "replica/replica.hpp"
@@ -45,12 +46,12 @@ const Command command("node", "Run one node", [](CLI::App& app) -> Command::Run 
     const auto door = std::make_shared<net::LocalDoor>();
     changes::ProcessHooks hooks = changes::hooks_of_this_process();
     node::Program program{[&](node::Host& host, site::SitePtr current) {
-      return changes::make_node(
-          host, std::move(current),
-          [&](node::Host& inner, site::SitePtr its) {
-            return make_role(inner, std::move(its), door, sockets);
-          },
-          hooks);
+      return logbook::with_access_writer(host, changes::make_node(
+                                                   host, std::move(current),
+                                                   [&](node::Host& inner, site::SitePtr its) {
+                                                     return make_role(inner, std::move(its), door, sockets);
+                                                   },
+                                                   hooks));
     }};
     const site::NodeSpec* node = site->find_node(*name);
     if (node != nullptr && node->role == Role::gateway) {

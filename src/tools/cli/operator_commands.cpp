@@ -1,8 +1,7 @@
-// The commands that each make one small change, and the one that lists them all.
+// The commands that each make one small change.
 
 #include <nlohmann/json.hpp>
 
-#include "changes/audit.hpp"
 #include "changes/change_client.hpp"
 #include "cli/change_options.hpp"
 #include "operations/access/bundles.hpp"
@@ -29,7 +28,6 @@ struct Options : ChangeOptions {
   std::string to;
   bool undo = false;
   bool json = false;
-  bool offline = false;
 
   void add_branch(CLI::App& app) {
     add_site_and_note(app);
@@ -223,44 +221,6 @@ const Command retention(
         return 0;
       };
     });
-
-// JSON's escapes keep a user's text from moving the cursor, or passing for a line of the record.
-std::string harmless(const std::string& text) {
-  const std::string quoted =
-      nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  return quoted.substr(1, quoted.size() - 2);
-}
-
-void print_entry(const nlohmann::json& entry) {
-  constexpr std::size_t lines_max = 8;
-  fmt::print("{}  {}  {} {}{}\n", entry.value("time", ""), entry.value("id", "").substr(0, 12),
-             entry.value("role", ""), harmless(entry["user"]),
-             entry["signer"] == entry["user"] ? "" : " through " + harmless(entry["signer"]));
-  const nlohmann::json& actions = entry["actions"];
-  for (std::size_t i = 0; i < std::min(actions.size(), lines_max); ++i)
-    fmt::print("    {}\n", harmless(actions[i]));
-  if (actions.size() > lines_max) fmt::print("    and {} more\n", actions.size() - lines_max);
-  for (const char* key : {"note", "void"}) {
-    if (!entry.value(key, "").empty()) fmt::print("    {}: {}\n", key, harmless(entry[key]));
-  }
-}
-
-const Command audit("audit", "List who changed what, oldest first", [](CLI::App& app) -> Command::Run {
-  const auto options = std::make_shared<Options>();
-  options->add_site(app);
-  app.add_flag("--json", options->json, "One JSON object a line");
-  app.add_flag("--offline", options->offline, "Only the changes that this folder has; don't ask the cluster");
-  return [options] {
-    const site::SitePtr site = options->offline ? site::open_site(options->folder)
-                                                : changes::open_change_client(options->folder).site();
-    for (const site::ChangePtr& change : site->history->changes) {
-      const nlohmann::json entry = changes::audit_entry(*site, *change);
-      options->json ? print_line(entry.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace))
-                    : print_entry(entry);
-    }
-    return 0;
-  };
-});
 
 }  // namespace
 }  // namespace meridian::cli::operator_commands

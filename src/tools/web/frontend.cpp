@@ -76,7 +76,8 @@ class Frontend final : public node::Frontend {
     if (!self.relay) monitor();
   }
 
-  void start(node::Metrics& metrics) override {
+  void start(node::Metrics& metrics, const node::NoteAccess& note_access) override {
+    note_access_ = note_access;
     watch_.emplace(site_, name_, tls_, door_, metrics,
                    [this, alive = std::weak_ptr(alive_)](const logbook::Entry& entry) {
                      loop_.post([this, alive, entry] {
@@ -311,6 +312,33 @@ class Frontend final : public node::Frontend {
         .streams.open(exchange, request, from_slot);
   }
 
+  Identity let_in(const net::HttpExchange& exchange) const {
+    using enum node::Access::Kind;
+    const std::optional<Identity> user = authenticate(exchange, *site_);
+    if (user && site::is_in_force(*site_, *user, wall_clock())) {
+      note_access_({sign_in, user->name, exchange.address, fmt::format("HTTP as {}", to_string(user->role))});
+      return *user;
+    }
+    const char* cause =
+        user ? "this token has expired: an administrator can renew it with `meridian user renew`"
+        : header(exchange, "authorization").empty()
+            ? "this needs a user's certificate or token"
+            : "the token is wrong or has been revoked, and this needs a user's certificate or token";
+    const std::string name = user ? user->name : exchange.peer ? exchange.peer->name : "";
+    note_access_({refusal, name, exchange.address, fmt::format("HTTP: {}", cause)});
+    throw HttpError(401, cause);
+  }
+
+  void note_read(const net::HttpExchange& exchange, const Identity& user) const {
+    constexpr std::array of_the_archive{"/api/v1/readings", "/api/v1/estimates", "/api/v1/trend"};
+    if (exchange.method != "GET" || std::ranges::count(of_the_archive, exchange.path) == 0) return;
+    // The span comes first, as a long text is cut.
+    std::string span, rest;
+    for (const auto& [name, value] : exchange.query)
+      (name == "from" || name == "to" ? span : rest) += fmt::format(" {}={}", name, value);
+    note_access_({node::Access::Kind::read, user.name, exchange.address, exchange.path + span + rest});
+  }
+
   void route(const ExchangePtr& exchange) {
     const std::string origin = header(*exchange, "origin");
     origins_.allow(*exchange, origin);
@@ -320,16 +348,9 @@ class Frontend final : public node::Frontend {
       throw HttpError(403, "this page is from a gateway that the site no longer has: open the console at " +
                                header(*exchange, "host"));
     }
-    const std::optional<Identity> user = authenticate(*exchange, *site_);
-    if (!user && !header(*exchange, "authorization").empty())
-      throw HttpError(401,
-                      "the token is wrong or has been revoked, and this needs a user's certificate or token");
-    if (!user) throw HttpError(401, "this needs a user's certificate or token");
-    if (!site::is_in_force(*site_, *user, wall_clock()))
-      throw HttpError(401,
-                      "this token has expired: an administrator can renew it with `meridian user renew`");
+    const Identity user = let_in(*exchange);
     exchange->admit();
-    Request request{site_, *user, exchange->query, std::move(exchange->body)};
+    Request request{site_, user, exchange->query, std::move(exchange->body)};
     if (machine_lead_) request.asked_at = wall_clock() - *machine_lead_;
     if (monitor_ && (has_had_estimate_ || !machine_lead_)) request.asked_at = monitor_->now();
     request.is_time_backed = machine_lead_ || has_had_estimate_ || !has_known_time_;
@@ -338,7 +359,7 @@ class Frontend final : public node::Frontend {
     const std::string call = exchange->method + " " + exchange->path;
     if (call == "GET /api/v1/session" || call == "GET /api/v1/incidents" || call == "GET /api/v1/timeliness")
       request.allow_only({});
-    if (call == "GET /api/v1/session") return respond(*exchange, with_own_cells(describe_session(*user)));
+    if (call == "GET /api/v1/session") return respond(*exchange, with_own_cells(describe_session(user)));
     if (call == "GET /api/v1/live") return open_stream(exchange, request);
     if (call == "GET /api/v1/timeliness")
       return respond(*exchange, with_own_cells(timeliness_.describe(monitor().now())));
@@ -358,6 +379,7 @@ class Frontend final : public node::Frontend {
     }
     if (call == "GET /api/v1/names") return models_.submit(exchange, std::move(request), get_names);
     if (call == "GET /api/v1/signals") return models_.submit(exchange, std::move(request), get_signals);
+    note_read(*exchange, user);
     const bool as_tables = request.text("format") == "tables";
     if (call == "GET /api/v1/readings")
       return exports_.submit(exchange, std::move(request), as_tables ? get_reading_tables : get_readings);
@@ -381,7 +403,7 @@ class Frontend final : public node::Frontend {
     if (!reports && request.body.size() > net::HttpServer::body_bytes_max)
       throw HttpError(413, "the body is too long");
     if (!reports) return changes_.submit(exchange, std::move(request), post_change);
-    if (!may_report(*site_, *user))
+    if (!may_report(*site_, user))
       throw HttpError(403, "this needs an operator, or a token from `meridian user add --role scada`");
     // Its next request would be in doubt too.
     if (request.may_have_waited) exchange->common_reply_headers.emplace("Connection", "close");
@@ -493,6 +515,7 @@ class Frontend final : public node::Frontend {
   std::vector<CellId> monitored_;
   std::optional<gateway::NodeSubscription> monitor_;
   node::Metrics* metrics_ = nullptr;
+  node::NoteAccess note_access_;
   std::optional<SignalMetrics> signal_metrics_;
 };
 
