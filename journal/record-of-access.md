@@ -28,3 +28,7 @@ A line goes when it is 90 days old by the store's time, and the book has lines o
 ## What it doesn't do
 
 A sign-in doesn't wait for its line to be saved, as the stores' outage would then lock the control room out. A node that stops loses the lines that it had yet to hand over, and syslog is the only other copy.
+
+## What it turned up
+
+The third keeper draws a random number at its start, which moved the seeded test of full disks onto a case that its first eight seeds had missed. Other programs had left a store 11.7 MB. It deleted everything, and stayed full, because its reserve never shrank from the 7.8 MB that its former windows had needed. A store that holds no window now gives that part back.

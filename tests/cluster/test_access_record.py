@@ -22,10 +22,8 @@ def first_row(cluster: Cluster, **wanted):
 
 def test_links_and_exports_are_on_record_after_two_disks_are_lost(cluster):
     cluster.run("user add", "ana")
-    exported = wait_for(
-        lambda: cluster.run("export", "--from=-6s", "--to=-1s", user="ana", check=False).stdout.splitlines()[1:],
-        "an export",
-    )
+    export = "export", "--from=-6s", "--to=-1s"
+    exported = wait_for(lambda: cluster.run(*export, user="ana", check=False).stdout.splitlines()[1:], "rows")
     read = first_row(cluster, kind="read", user="ana", what="frames")
     assert read["address"] == "127.0.0.1"
     times = sorted(line.split(",")[0] for line in exported)
@@ -60,8 +58,8 @@ def test_a_flood_of_wrong_tokens_is_counted_and_hides_nothing(idle_cluster):
     for _ in range(300):
         with guesser.open("session") as answer:
             assert answer.status == 401
-    with Api(idle_cluster, token=token).open("readings", stations="1\n\x1b[2J", **{"from": "-2s", "to": "-1s"}):
-        pass
+    query = {"stations": "1\n\x1b[2J", "from": "-2s", "to": "-1s"}
+    Api(idle_cluster, token=token).open("readings", **query).close()
     wait_for(lambda: [row["count"] for row in rows(idle_cluster, kind="refusal")] == [300], "the count")
     read = first_row(idle_cluster, kind="read", user="tester")
     assert read["what"] == "/api/v1/readings from=-2s to=-1s stations=1\n\x1b[2J"

@@ -358,7 +358,7 @@ void Keeper::clean(Instant now) {
   const Retention::Awaited awaited{open_.unsealed(), owed_receipts(), summary_test(), unsummarized()};
   lanes_.run_expiry(
       std::max(retention_.horizons().frames, retention_.horizons().estimates),
-      [this, site = site_, clock, files, awaited,
+      [this, site = site_, clock, files, awaited, has_none_in_memory = open_.bytes() == 0,
        looks_again = is_due(next_second_look_, between_second_looks),
        lists_folder = is_due(next_folder_listing_, between_folder_listings),
        saves_catalogue = is_due(next_catalogue_saving_, between_catalogue_savings),
@@ -368,6 +368,7 @@ void Keeper::clean(Instant now) {
         Disk& disk = host_.disk();
         // A burst of writes may have taken the room for small files, so that comes back before the reserve.
         for (const std::string& name : logs) unless_unusable([&] { disk.remove(name); });
+        if (has_none_in_memory && segment_store_.newest() == 0) reserve_.forget_windows();
         reserve_.keep(segment_store_.largest_window_bytes());
         reserve_.set_deleting(disk.free_bytes() < reserve_.wanted_bytes() &&
                               retention_.has_overdue(segment_store_));

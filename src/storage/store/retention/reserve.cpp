@@ -103,6 +103,13 @@ void Reserve::keep(std::uint64_t window_bytes) {
   if (lacking_bytes() > 0) grow(lacking_bytes(), left_for_small_files_bytes);
 }
 
+void Reserve::forget_windows() {
+  const std::scoped_lock lock(mutex_);
+  if (held_bytes_ > reserved_for_records_bytes) lend(held_bytes_ - reserved_for_records_bytes);
+  wanted_bytes_ = reserved_for_records_bytes;
+  lent_bytes_ = 0;
+}
+
 void Reserve::run_with_room(std::uint64_t bytes, const std::function<void()>& step) {
   const std::uint64_t free_bytes = disk_.free_bytes();
   const std::uint64_t left_free_bytes = std::min(free_bytes, left_for_small_files_bytes);

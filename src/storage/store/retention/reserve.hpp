@@ -21,6 +21,8 @@ class Reserve {
 
   // Enlarges the file for windows of that size, as far as there is room.
   void keep(std::uint64_t window_bytes);
+  // For a store that holds no window. What its former ones needed could otherwise keep it full for good.
+  void forget_windows();
   static void give_up(Disk& disk);  // Throws DiskError.
 
   // The same disk, whose writes draw on the reserve when it is full. The second's do so only while something
