@@ -150,6 +150,7 @@ Each entry is about one design decision. It gives the problem, the options that 
 - [A right needs a current grant](rights-after-a-restore.md)
 - [Finishing an upgrade](finishing-an-upgrade.md)
 - [One protocol between nodes, and an upgrade that stops 0.5 in good order](one-node-protocol.md)
+- [The record of access](record-of-access.md)
 
 ## Links, threads and time
 
