@@ -229,12 +229,29 @@ TEST(Saving, BackfillInMemoryNeverStopsLiveFrames) {
   for (archive::Stream stream = 0; open.has_room_for_late(); ++stream) add(slot - 5000, stream);
   EXPECT_LT(open.bytes(), 102'000U);
   archive::Stream live = 0;
-  for (; open.has_room_for_live(); ++live) add(slot, live);
+  for (; open.has_room_for_live(); ++live) add(slot + live % 5 * archive::window_slots, live);
   EXPECT_GT(live, 95U);
   EXPECT_EQ(open.next_due(now, true), archive::window_of(slot - 5000));
 }
 
 // Their configurations were in the part of the log that failed.
+TEST(Saving, WindowsOfAnySizeFitUntilSealingFallsBehind) {
+  const SlotRate rate;
+  for (const std::size_t frame_bytes : {100, 500, 8000}) {
+    const Bytes body(frame_bytes);
+    store::OpenBlocks open(rate, 10'000);
+    Slot slot = archive::first_slot_of(1000);
+    const auto fill = [&](Slot count) {
+      for (; count > 0; --count, ++slot) open.insert(rate.time_of(slot), 1, {slot, 0, body}, nullptr, 1);
+    };
+    fill(2 * archive::window_slots);
+    EXPECT_TRUE(open.has_room_for_live());
+    EXPECT_TRUE(open.has_room_for_late());
+    fill(archive::window_slots + 1);
+    EXPECT_FALSE(open.has_room_for_live());
+  }
+}
+
 TEST(Saving, FramesTakenAfterAFailedWriteAndBeforeTheSealingSurviveAPowerCut) {
   Rig rig;
   for (const int store : {3, 4}) rig.stores[store]->kill();

@@ -113,10 +113,16 @@ struct Threads {
   std::mutex mutex;
   std::map<pid_t, Precedence> precedences;
   std::map<pid_t, RationedThread> rationed;
+  std::map<pid_t, const std::atomic<int>*> jobs;
   bool machine_is_shared = false;
   bool real_time = false;
   bool has_background = false;
   bool solving_yields = false;
+
+  [[nodiscard]] bool has_no_job(pid_t thread) const {
+    const auto count = jobs.find(thread);
+    return count != jobs.end() && *count->second == 0;
+  }
 
   [[nodiscard]] bool raise(pid_t thread, Precedence precedence) const {
     const std::uint32_t priority = precedence == Precedence::solving && solving_yields
@@ -148,6 +154,7 @@ struct Entry {
     const std::scoped_lock lock(threads.mutex);
     threads.precedences.erase(gettid());
     threads.rationed.erase(gettid());
+    threads.jobs.erase(gettid());
   }
 };
 thread_local Entry own_entry;
@@ -188,20 +195,23 @@ void ration_background() {
   if (!Scheduling{.niceness = lifted.niceness}.apply(0)) return;
   while (true) {
     for (const bool lifts : {false, true}) {
+      bool has_lifted = false;
       {
         const std::scoped_lock lock(threads.mutex);
         for (const auto& [thread, precedence] : threads.precedences) {
           if (precedence != Precedence::background) continue;
           RationedThread& rationed = threads.rationed.try_emplace(thread, thread).first->second;
           // Most of them wait for work, and one that is starved doesn't sleep.
-          if (rationed.is_idle != lifts || (lifts && rationed.is_asleep())) continue;
+          if (rationed.is_idle != lifts || (lifts && (threads.has_no_job(thread) || rationed.is_asleep())))
+            continue;
+          has_lifted = lifts;
           rationed.is_idle = !lifts;
           std::ignore = (lifts ? lifted : idle).apply(thread);
           // An idle thread keeps its last niceness, by which Saturation tells work that yields.
           if (!lifts) setpriority(PRIO_PROCESS, thread, levels.front().niceness);
         }
       }
-      std::this_thread::sleep_for(lifts ? lifted_for : idle_for);
+      if (!lifts || has_lifted) std::this_thread::sleep_for(lifts ? lifted_for : idle_for);
     }
   }
 }
@@ -242,6 +252,12 @@ void set_precedence(Precedence precedence) {
     if (!std::exchange(threads.has_background, true)) std::thread(ration_background).detach();
   }
   threads.apply(gettid(), precedence);
+}
+
+void rest_without(const std::atomic<int>& jobs) {
+  if (!own_entry.precedence) return;
+  const std::scoped_lock lock(threads.mutex);
+  threads.jobs[gettid()] = &jobs;
 }
 
 std::optional<Precedence> own_precedence() { return own_entry.precedence; }

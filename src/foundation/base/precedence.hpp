@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <string>
 
@@ -41,6 +42,9 @@ int usable_cores();
 void name_thread(const std::string& name);
 // Without the privilege to raise it, it stays as the program began.
 void set_precedence(Precedence precedence);
+// The calling thread has nothing to do while this count is 0, so the kernel needn't be asked whether it is
+// starved. Whoever gives it work raises the count. It must outlast the thread.
+void rest_without(const std::atomic<int>& jobs);
 // For a thread that it starts to set too, so as to follow later changes.
 std::optional<Precedence> own_precedence();
 

@@ -1,17 +1,26 @@
 #include "node/thread_worker.hpp"
 
+#include <unistd.h>
+
 namespace meridian::node {
 
 ThreadWorker::ThreadWorker(net::Loop& loop, std::function<Instant()> clock, const std::string& name,
                            int threads, Precedence precedence)
     : loop_(loop), clock_(std::move(clock)) {
+  sem_init(&waiting_, 0, 0);
   for (int i = 0; i < threads; ++i) {
-    threads_.emplace_back([this, name, precedence](const std::stop_token& stop) {
+    threads_.emplace_back([this, name, precedence] {
       name_thread(name);
       set_precedence(precedence);
-      serve(stop);
+      rest_without(unfinished_);
+      serve();
     });
   }
+}
+
+ThreadWorker::~ThreadWorker() {
+  stop();
+  sem_destroy(&waiting_);
 }
 
 void ThreadWorker::submit(std::function<void()> work, std::function<void(Instant)> done) {
@@ -24,20 +33,25 @@ void ThreadWorker::submit_with_epilogue(std::function<void()> work, std::functio
     const std::scoped_lock lock(mutex_);
     jobs_.push_back({std::move(work), std::move(done), std::move(epilogue)});
   }
-  waiting_.notify_one();
+  wake_a_thread();
 }
 
-void ThreadWorker::stop() { threads_.clear(); }
+void ThreadWorker::wake_a_thread() {
+  ++unfinished_;
+  sem_post(&waiting_);
+}
 
-void ThreadWorker::serve(const std::stop_token& stop) {
-  const std::stop_callback wake(stop, [this] {
-    const std::scoped_lock lock(mutex_);
-    waiting_.notify_all();
-  });
-  while (true) {
+void ThreadWorker::stop() {
+  stopping_ = true;
+  for (std::size_t i = 0; i < threads_.size(); ++i) wake_a_thread();
+  threads_.clear();
+}
+
+void ThreadWorker::serve() {
+  for (;; --unfinished_) {
+    TEMP_FAILURE_RETRY(sem_wait(&waiting_));
+    if (stopping_) return;
     std::unique_lock lock(mutex_);
-    waiting_.wait(lock, [&] { return stop.stop_requested() || !jobs_.empty(); });
-    if (stop.stop_requested()) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
     lock.unlock();

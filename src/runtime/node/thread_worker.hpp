@@ -1,6 +1,7 @@
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
 #include <deque>
 
 #include "net/loop.hpp"
@@ -13,6 +14,7 @@ class ThreadWorker final : public Worker {
  public:
   ThreadWorker(net::Loop& loop, std::function<Instant()> clock, const std::string& name, int threads,
                Precedence precedence);
+  ~ThreadWorker() override;
 
   void submit(std::function<void()> work, std::function<void(Instant)> done) override;
   void submit_with_epilogue(std::function<void()> work, std::function<void(Instant)> done,
@@ -26,13 +28,17 @@ class ThreadWorker final : public Worker {
     std::function<void()> epilogue;
   };
 
-  void serve(const std::stop_token& stop);
+  void wake_a_thread();
+  void serve();
 
   net::Loop& loop_;
   std::function<Instant()> clock_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // What it has posted can outlast it.
   std::mutex mutex_;
-  std::condition_variable waiting_;  // The kind that takes a stop token costs a second lock for each job.
+  // A condition variable costs a third system call for each job, and the standard semaphore spins.
+  sem_t waiting_{};
+  std::atomic<int> unfinished_ = 0;
+  std::atomic<bool> stopping_ = false;
   std::deque<Job> jobs_;
   std::vector<std::jthread> threads_;
 };

@@ -32,10 +32,12 @@ struct PendingParcel {
   Urgency urgency{};
   Deadline held_back;
   Deadline fresh;
+  Deadline prompt;             // An answer after this is a late one.
   BlockKey block;              // Of an estimate or a gap.
   Bytes items;                 // Frames are here only if it asks.
   std::size_t item_bytes = 0;  // In that form, either way.
   bool asks = false;           // The stores probably have these frames from their other path.
+  bool asks_again = false;     // A late answer has said that they were lacking.
   Bytes packed;                // Frames travel so.
   FrameQuery frames;           // Their names.
   Bytes query;                 // Sent in place of `items` until a store says that it wants them.
@@ -52,6 +54,10 @@ struct PendingParcel {
     return fresh.passed(now) ? Urgency::backfill : urgency;
   }
 
+  // What held the answer up has probably held up the other path's frames too. To send them for that would
+  // double the stores' load just when they are late.
+  [[nodiscard]] bool deserves_a_second_query(Instant now) const { return !asks_again && prompt.passed(now); }
+
   void forget_attempt(NodeId store) {
     std::erase_if(attempts, [&](const Attempt& attempt) { return attempt.store == store; });
   }
@@ -66,11 +72,11 @@ struct PendingParcel {
 };
 
 // A shard fills one parcel for each.
-enum class Lane : std::uint8_t { live, backfill, asking };
+enum class Lane : std::uint8_t { live, backfill, asking, asking_again };
 
 struct ShardQueue {
-  std::array<PendingParcel*, 3> filling{};   // By lane: not yet sent anywhere.
-  std::array<wire::PackedPlaces, 3> places;  // Of those.
+  std::array<PendingParcel*, 4> filling{};   // By lane: not yet sent anywhere.
+  std::array<wire::PackedPlaces, 4> places;  // Of those.
   std::size_t last_frame_count = 0;          // A guess at the next parcel's size.
   std::size_t last_bytes = 0;
   Configurations latest;

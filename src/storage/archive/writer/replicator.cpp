@@ -33,6 +33,7 @@ Duration tick_of(const site::Site& site, Duration asked) {
 constexpr Duration patience_max = 2s;
 constexpr Duration asked_last_for = 5s;  // After a store refused most of a parcel that others took.
 constexpr Duration ask_first_delay = 200ms;
+constexpr Duration prompt_within = 50ms;  // Of a parcel's tick. That allows for a stand-in.
 constexpr std::size_t parcel_bytes_max = 128 << 10;
 
 // By Urgency.
@@ -108,7 +109,8 @@ class Replicator::State {
     if (parcel != nullptr && parcel->item_bytes >= parcel_bytes_max) queue.stop_filling(parcel);
     if (parcel == nullptr) {
       parcel = &new_parcel(now, shard, urgency);
-      parcel->asks = lane == Lane::asking;
+      parcel->asks_again = lane == Lane::asking_again;
+      parcel->asks = lane == Lane::asking || parcel->asks_again;
       places = {};
       (parcel->asks ? parcel->items : parcel->packed)
           .reserve(std::min(queue.last_bytes, parcel_bytes_max / 4) * 3 / 2);
@@ -199,7 +201,7 @@ class Replicator::State {
       judge_stores(now);
       for (std::size_t shard = 0; shard < healths_.size(); ++shard) {
         if (!healths_[shard].takes_a_write(now)) continue;
-        for (const Lane lane : {Lane::live, Lane::asking})
+        for (const Lane lane : {Lane::live, Lane::asking, Lane::asking_again})
           queues_[shard].stop_filling(queues_[shard].filling_in(lane));
       }
       dispatch_live(now);
@@ -274,7 +276,10 @@ class Replicator::State {
       next_tick_ = next_tick_after(now);
       host_.wake_by(next_tick_->time());
     }
-    return parcels_[++last_parcel_id_] = {.shard = shard, .urgency = urgency, .fresh = {now, live_for}};
+    return parcels_[++last_parcel_id_] = {.shard = shard,
+                                          .urgency = urgency,
+                                          .fresh = {now, live_for},
+                                          .prompt = {now, tick_ + prompt_within}};
   }
 
   void forget_attempts(NodeId store) {
@@ -359,14 +364,21 @@ class Replicator::State {
     return order_;
   }
 
+  // A stand-in may not be the other path's, and has no time to be asked first. Under strain, bytes matter
+  // more.
+  [[nodiscard]] std::size_t stores_to_ask(const PendingParcel& parcel, Urgency urgency) const {
+    if (!parcel.asks || urgency != Urgency::live) return 0;
+    if (healths_[parcel.shard].is_strained()) return site_->shards[parcel.shard].stores.size();
+    return parcel.attempts.empty() ? copies : 0;
+  }
+
   // Goes down the shard's list until three machines have the parcel or can be expected to. A slow store is
   // still sent it, so that a short stall leaves it nothing to repair, but isn't counted on. One that is far
   // behind is left to catch up. False if a store that is counted on has no room for it.
   bool place(Instant now, std::uint64_t id, PendingParcel& parcel, Urgency urgency) {
     MachineCount expected(*site_);
     bool placed = true;
-    // A stand-in may not be the other path's, and has no time to be asked first.
-    std::size_t asks_left = parcel.asks && urgency == Urgency::live && parcel.attempts.empty() ? copies : 0;
+    std::size_t asks_left = stores_to_ask(parcel, urgency);
     for (const NodeId store : order_for(now, parcel)) {
       const auto found = links_.find(store);
       if (found == links_.end() || !expected.would_count(store)) continue;
@@ -431,10 +443,12 @@ class Replicator::State {
       if (records.empty()) records = parcel.records();
       return records[index];
     };
+    const Lane next_lane = parcel.deserves_a_second_query(now) ? Lane::asking_again : Lane::live;
     for (std::uint32_t index = 0; index < parcel.tickets.size(); ++index) {
       if (is_frame && learn_if_lacking(parcel, index, answers)) {
         const wire::FrameRecord record = record_at(index);
-        enqueue_frame(now, record, parcel.configurations->at(record.station).bytes, Lane::live,
+        if (next_lane == Lane::live) routes_[record.station].note_lacking();
+        enqueue_frame(now, record, parcel.configurations->at(record.station).bytes, next_lane,
                       parcel.tickets[index]);
         continue;
       }
@@ -450,7 +464,8 @@ class Replicator::State {
     // A few can wait for the next tick. More mean that another path has just failed, or under strain
     // that the stores have yet to read its frames.
     const std::size_t lacking = parcel.tickets.size() - (receipts.size() - receipts_before);
-    if (8 * lacking > parcel.tickets.size() && !healths_[parcel.shard].is_strained()) {
+    if (8 * lacking > parcel.tickets.size() && next_lane == Lane::live &&
+        !healths_[parcel.shard].is_strained()) {
       hurried_ = true;
       queues_[parcel.shard].stop_filling(queues_[parcel.shard].filling_in(Lane::live));
       host_.wake_by(now);
@@ -458,7 +473,7 @@ class Replicator::State {
     return true;
   }
 
-  // True if a store that was only asked lacks the frame. It then goes whole, in another parcel.
+  // True if a store that was only asked lacks the frame. It then goes in another parcel.
   bool learn_if_lacking(const PendingParcel& parcel, std::size_t index,
                         std::span<const Attempt* const> answers) {
     StationRoute& route = routes_[parcel.frames.entries[index].station];
@@ -467,11 +482,8 @@ class Replicator::State {
       if (!parcel.asks && parcel.urgency == Urgency::live) route.note_needless();
       return false;
     }
-    if (std::ranges::all_of(answers,
-                            [&](const Attempt* attempt) { return !attempt->only_asked || had(attempt); }))
-      return false;
-    route.note_lacking();
-    return true;
+    return std::ranges::any_of(answers,
+                               [&](const Attempt* attempt) { return attempt->only_asked && !had(attempt); });
   }
 
   // A store that refuses what another takes may have a wrong clock or an old site. True if the parcel will

@@ -9,8 +9,9 @@ namespace {
 
 constexpr double strained_stand_in_share = 0.05;  // Of the live parcels.
 // Stores that are behind still get a write this often. To wait for their answer would add a whole sync of a
-// slow disk to each acknowledgement.
-constexpr Duration write_gap_max = 190ms;
+// slow disk to each acknowledgement. All writers take the same moments, so that no query comes long before
+// the frames that it asks for.
+constexpr Duration write_gap_max = 200ms;
 
 }  // namespace
 
@@ -65,7 +66,7 @@ bool ShardHealth::takes_a_write(Instant now) {
   const bool takes = next_write_.passed(now) || on_three_machines([&](const WriterLink& link) {
                        return link.is_working(now) && !link.is_behind();
                      });
-  if (takes) next_write_ = {now, write_gap_max};
+  if (takes) next_write_ = {now, write_gap_max - now.time_since_epoch() % write_gap_max};
   return takes && is_writable_;
 }
 

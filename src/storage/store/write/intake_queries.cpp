@@ -69,6 +69,10 @@ bool Intake::answer_if_ready(Instant now, const Query& query) {
     answer_now(query.from, query.id, Answer::unavailable);
     return true;
   }
+  // A busy store reads a small query long before the end of the other path's queue. Its own delay must not
+  // pass for that path's, or it would be sent everything twice.
+  const Instant due = query.patience.time();
+  const bool may_yet_come = !query.patience.passed(now) || (now >= due && now - host_.unread_for() < due);
   const auto& [base_slot, entries] = query.frames;
   Credit& credit = query_credit_[query.from];
   credit.earn(now, queried_bytes_per_second, 250ms);
@@ -88,7 +92,7 @@ bool Intake::answer_if_ready(Instant now, const Query& query) {
     const bool had = block != nullptr && index < block->size() && block->slot_at(index) == slot &&
                      (*block)[index].standing == wire::Standing::prompt && !keeper_.is_restoring(slot) &&
                      admission_.find_route(static_cast<NodeId>(query.from.id), station) != nullptr;
-    if (!had && !query.patience.passed(now)) return false;
+    if (!had && may_yet_come) return false;
     holding.had.push_back(had ? 1 : 0);
     if (!had) continue;
     block->prefetch_item(index);

@@ -24,7 +24,11 @@ constexpr std::size_t late_windows_max = 256;
 constexpr std::size_t freed_at_once_bytes = 16 << 20;
 constexpr std::size_t worth_returning_bytes = 4 << 20;
 constexpr std::size_t item_overhead_bytes = 24;
-constexpr std::size_t reserved_item_bytes_max = 1 << 10;
+constexpr std::size_t reserved_item_bytes_max = 4 << 10;
+// A block gets room for the rest of its window at once if it begins with the window, and its frames are of a
+// usual size. Any other must first have this many, as a stand-in's mostly get only a few.
+constexpr std::size_t items_before_room = 32;
+constexpr std::size_t usual_item_bytes_max = 1 << 10;
 
 std::size_t memory_of(const Block& block) {
   return block.content_bytes() + block.size() * item_overhead_bytes;
@@ -68,13 +72,14 @@ void OpenBlocks::mark_dirty(Instant now, Window window, OpenWindow& open, LogNum
       now, until_over > Duration{0} ? std::min(until_over + sealing_delay_, dirty_max) : late_items_gather};
 }
 
-std::shared_ptr<Block> OpenBlocks::make_live_block(OpenWindow& open, BlockKey key, std::size_t item_bytes) {
+std::shared_ptr<Block> OpenBlocks::make_live_block(OpenWindow& open, BlockKey key, std::size_t items,
+                                                   std::size_t item_bytes) {
   if (!open.memory) open.memory = std::make_shared<WindowMemory>(spare_memory_);
   std::shared_ptr<Block> block(
       std::pmr::polymorphic_allocator<>(open.memory.get()).new_object<Block>(key, *open.memory),
       [memory = open.memory](Block* gone) { std::destroy_at(gone); });
   // Every station's block would otherwise double at the same slot, and stall that slot's acknowledgements.
-  block->reserve(archive::window_slots, archive::window_slots * item_bytes);
+  block->reserve(items, items * item_bytes);
   return block;
 }
 
@@ -88,11 +93,19 @@ bool OpenBlocks::insert(Instant now, Stream stream, const archive::Item& item,
   OpenWindow& open = open_window(now, window);
   Held& held = open.blocks[stream];
   const std::size_t item_bytes = item.body.size() + item.proof.size();
-  if (!held.block) {
-    const bool fills =
-        stream < archive::estimate_streams && item_bytes <= reserved_item_bytes_max && is_live(now, window);
-    const BlockKey key{window, stream};
-    held.block = fills ? make_live_block(open, key, item_bytes) : std::make_shared<Block>(key);
+  const std::size_t count = held.block ? held.block->size() : 0;
+  const auto place = static_cast<std::size_t>(item.slot % archive::window_slots);
+  const bool will_fill = held.block ? count == items_before_room && held.block->is_on_heap()
+                                    : place < items_before_room / 4 && item_bytes <= usual_item_bytes_max;
+  if (will_fill && stream < archive::estimate_streams && item_bytes <= reserved_item_bytes_max &&
+      is_live(now, window)) {
+    const std::size_t items = archive::window_slots - (held.block ? place - std::min(place, 2 * count) : 0);
+    const std::shared_ptr<Block> roomy = make_live_block(open, {window, stream}, items, item_bytes);
+    if (held.block) *roomy = *held.block;
+    held.block = roomy;
+    held.shared = false;
+  } else if (!held.block) {
+    held.block = std::make_shared<Block>(BlockKey{window, stream});
   } else if (std::exchange(held.shared, false)) {
     held.block = std::make_shared<Block>(held.block->copy_with_room());
   }
@@ -279,7 +292,17 @@ std::size_t OpenBlocks::late_bytes() const {
 }
 
 std::size_t OpenBlocks::late_bytes_allowed() const {
-  return std::min(late_bytes_max, live_bytes_max_ - std::min(bytes() - late_bytes(), live_bytes_max_));
+  return std::min(late_bytes_max, live_bytes_max() - std::min(bytes() - late_bytes(), live_bytes_max()));
+}
+
+// A store that seals on time holds up to two windows, however large, so only a further one shows that it is
+// behind. To refuse writes sooner would pass them on to the stand-ins, whose windows would then be too large
+// in their turn. Admission bounds a window's size.
+std::size_t OpenBlocks::live_bytes_max() const {
+  constexpr std::size_t windows_max = 3;
+  std::size_t largest = 0;
+  for (const auto& [window, open] : windows_) largest = std::max(largest, open.late ? 0 : open.bytes);
+  return std::max(usual_bytes_max_, windows_max * largest);
 }
 
 bool OpenBlocks::has_room_for_late() const {

@@ -19,9 +19,10 @@ class OpenBlocks {
  public:
   using BlockPtr = std::shared_ptr<const archive::Block>;
 
-  // Backfill's blocks don't count against `live_bytes_max`, so that they never stop live frames.
-  explicit OpenBlocks(SlotRate rate, std::size_t live_bytes_max = 640 << 20)
-      : rate_(rate), live_bytes_max_(live_bytes_max) {}
+  // Live windows may take `usual_bytes_max`, or three times the largest of them if that is more. Backfill's
+  // blocks don't count against that, so that they never stop live frames.
+  explicit OpenBlocks(SlotRate rate, std::size_t usual_bytes_max = 640 << 20)
+      : rate_(rate), usual_bytes_max_(usual_bytes_max) {}
 
   // Whether live frames still come for it. Its blocks stay in memory until then, sealed or not.
   [[nodiscard]] bool is_live(Instant now, Window window) const;
@@ -62,7 +63,7 @@ class OpenBlocks {
 
   [[nodiscard]] LogNumber oldest_log_needed() const;
   [[nodiscard]] std::size_t bytes() const;
-  [[nodiscard]] bool has_room_for_live() const { return bytes() - late_bytes() <= live_bytes_max_; }
+  [[nodiscard]] bool has_room_for_live() const { return bytes() - late_bytes() <= live_bytes_max(); }
   [[nodiscard]] bool has_room_for_late() const;
 
  private:
@@ -96,18 +97,20 @@ class OpenBlocks {
   };
 
   OpenWindow& open_window(Instant now, Window window);
-  std::shared_ptr<archive::Block> make_live_block(OpenWindow& open, BlockKey key, std::size_t item_bytes);
+  std::shared_ptr<archive::Block> make_live_block(OpenWindow& open, BlockKey key, std::size_t items,
+                                                  std::size_t item_bytes);
   void free_retired();
   void mark_dirty(Instant now, Window window, OpenWindow& open, LogNumber log);
   [[nodiscard]] Instant end_of(Window window) const {
     return rate_.time_of(archive::first_slot_of(window + 1));
   }
+  [[nodiscard]] std::size_t live_bytes_max() const;
   [[nodiscard]] std::size_t late_bytes() const;
   [[nodiscard]] std::size_t late_bytes_allowed() const;
 
   SlotRate rate_;
   Hurry hurries_ = 0;
-  std::size_t live_bytes_max_;
+  std::size_t usual_bytes_max_;
   std::map<Window, OpenWindow> windows_;
   std::shared_ptr<WindowMemory::Spare> spare_memory_ = std::make_shared<WindowMemory::Spare>();
   Duration sealing_delay_{};

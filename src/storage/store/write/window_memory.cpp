@@ -8,12 +8,14 @@ namespace meridian::store {
 namespace {
 
 constexpr std::size_t huge_page_bytes = 2 << 20;
-constexpr std::size_t in_page_bytes_max = huge_page_bytes / 8;  // Larger ones would waste the pages' ends.
+// It holds the widest block that is given room in advance. Only what is written to takes memory.
+constexpr std::size_t page_bytes = 8 * huge_page_bytes;
+constexpr std::size_t in_page_bytes_max = page_bytes / 8;  // Larger ones would waste the pages' ends.
 constexpr std::size_t cache_line_bytes = 64;
 
 }  // namespace
 
-void WindowMemory::Unmap::operator()(std::byte* page) const { munmap(page, huge_page_bytes); }
+void WindowMemory::Unmap::operator()(std::byte* page) const { munmap(page, page_bytes); }
 
 WindowMemory::~WindowMemory() {
   const std::scoped_lock lock(spare_->mutex_);
@@ -28,15 +30,15 @@ WindowMemory::Page WindowMemory::take_page() {
     spare_->pages_.pop_back();
     return page;
   }
-  // It must be aligned, so it is cut out of twice as much.
+  // It must be aligned, so it is cut out of more.
   void* mapped =
-      mmap(nullptr, 2 * huge_page_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      mmap(nullptr, page_bytes + huge_page_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapped == MAP_FAILED) throw std::bad_alloc();
   const std::size_t before = -reinterpret_cast<std::uintptr_t>(mapped) % huge_page_bytes;
   Page page(static_cast<std::byte*>(mapped) + before);
   if (before > 0) munmap(mapped, before);
-  munmap(page.get() + huge_page_bytes, huge_page_bytes - before);
-  madvise(page.get(), huge_page_bytes, MADV_HUGEPAGE);
+  munmap(page.get() + page_bytes, huge_page_bytes - before);
+  madvise(page.get(), page_bytes, MADV_HUGEPAGE);
   return page;
 }
 
@@ -46,7 +48,7 @@ void* WindowMemory::do_allocate(std::size_t bytes, std::size_t alignment) {
   bytes = ((bytes + cache_line_bytes - 1) / cache_line_bytes | 1) * cache_line_bytes;
   if (bytes > left_bytes_) {
     pages_.push_back(take_page());
-    left_bytes_ = huge_page_bytes;
+    left_bytes_ = page_bytes;
   }
   left_bytes_ -= bytes;
   return pages_.back().get() + left_bytes_;
