@@ -76,6 +76,13 @@ class PosixFile final : public File {
     if (::fdatasync(descriptor_) != 0) fail(path_, "sync");
   }
 
+  void write_back() override {
+    const trace::Spell spell(&trace::Clocks::on_disk);
+    if (::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) == 0)
+      return;
+    errno == ENOSYS ? sync() : fail(path_, "sync");
+  }
+
   void sync_metadata() {
     if (::fsync(descriptor_) != 0) fail(path_, "sync");
   }

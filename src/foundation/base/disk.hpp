@@ -43,6 +43,9 @@ class File {
   virtual void write_at(std::uint64_t offset, ByteView bytes) = 0;
   // After a failed sync, what was written since the last good one is unknown, even if a later sync succeeds.
   virtual void sync() = 0;
+  // Keeps a long file's writes from piling up. It waits for those before the last call, and starts the rest
+  // on their way. Only `sync` makes them durable, and a failure here counts as a failed sync.
+  virtual void write_back() { sync(); }
   virtual void truncate(std::uint64_t size) = 0;
   virtual void allocate(std::uint64_t size) = 0;  // Takes that much room on the disk, without writing.
   virtual std::uint64_t size() = 0;

@@ -79,6 +79,7 @@ void Keeper::on_tick(Instant now) {
     memory_unsynced_ = false;
   seal_next(now);
   open_.evict(now);
+  if (auto job = open_.take_job_of_making_room(now)) inspector_.submit(std::move(job), nullptr);
   if (!cleaning_ && next_clean_.passed(now)) clean(now);
   if (!scrubbing_ && !studying_ && next_scrub_.passed(now)) scrub_next(now);
 }

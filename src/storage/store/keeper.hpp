@@ -119,7 +119,7 @@ class Keeper {
   WriteLog& log_;
   Reserve& reserve_;
   SegmentLanes lanes_;
-  node::Worker& inspector_;  // For the start, and trial writes.
+  node::Worker& inspector_;  // For the start, trial writes, and clearing memory.
   node::Worker& scrubber_;
 
   RetentionClock clock_;

@@ -310,7 +310,10 @@ class Replicator::State {
   }
 
   void dispatch_live(Instant now) {
-    for (auto& [id, parcel] : parcels_) {
+    auto first = parcels_.lower_bound(oldest_live_id_);
+    for (; first != parcels_.end() && first->second.urgency_at(now) != Urgency::live; ++first)
+      oldest_live_id_ = first->first + 1;
+    for (auto& [id, parcel] : std::ranges::subrange(first, parcels_.end())) {
       if (parcel.urgency_at(now) == Urgency::live && healths_[parcel.shard].is_writable() &&
           parcel.held_back.passed(now) && !queues_[parcel.shard].is_filling(parcel)) {
         place(now, id, parcel, Urgency::live);
@@ -378,6 +381,7 @@ class Replicator::State {
   bool place(Instant now, std::uint64_t id, PendingParcel& parcel, Urgency urgency) {
     MachineCount expected(*site_);
     bool placed = true;
+    int passed = 0;
     std::size_t asks_left = stores_to_ask(parcel, urgency);
     for (const NodeId store : order_for(now, parcel)) {
       const auto found = links_.find(store);
@@ -387,8 +391,8 @@ class Replicator::State {
       const bool tried = attempt != parcel.attempts.end();
       const bool holds = tried && counts(parcel, *attempt);
       if (!holds && !link.is_working(now)) continue;
-      const bool counted_on = holds || !healths_[parcel.shard].passes_over(now, link, urgency);
-      if (counted_on) expected.add(store);
+      const bool counted_on = holds || !healths_[parcel.shard].passes_over(now, link, urgency, passed);
+      counted_on ? void(expected.add(store)) : void(++passed);
 
       const bool may_ask = asks_left > 0;
       if (may_ask) --asks_left;
@@ -528,6 +532,7 @@ class Replicator::State {
   std::vector<NodeId> order_;      // Reused.
   Bytes message_;                  // Reused.
   std::uint64_t last_parcel_id_ = 0;
+  std::uint64_t oldest_live_id_ = 0;  // Or less. A backlog before it costs live parcels nothing.
   std::optional<Deadline> next_tick_;
   Duration patience_least_ = usual_patience;
   Duration patience_ = usual_patience;

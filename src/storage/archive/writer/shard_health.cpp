@@ -55,8 +55,10 @@ void ShardHealth::note_copy(std::size_t copies_before) {
   stand_ins_left_ = std::clamp(stand_ins_left_ + change, 0.0, stand_ins_burst);
 }
 
-bool ShardHealth::passes_over(Instant now, const WriterLink& link, Urgency urgency) const {
-  const bool affords = !is_strained_ || urgency == Urgency::backfill || stand_ins_left_ >= 1;
+// One stand-in's part of a block costs the others nothing more. Where two have parts, the first three stores
+// must each decode the whole block to compare them, so under strain a second one is only for a failure.
+bool ShardHealth::passes_over(Instant now, const WriterLink& link, Urgency urgency, int passed) const {
+  const bool affords = !is_strained_ || urgency == Urgency::backfill || (passed == 0 && stand_ins_left_ >= 1);
   return link.is_stuck(now) ||
          (affords && link.is_slow(now, urgency) && stand_ins_help_[index_of(urgency)]) ||
          (urgency == Urgency::live && link.is_far_behind() && three_keep_up_);

@@ -16,8 +16,8 @@ class ShardHealth {
 
   [[nodiscard]] bool is_writable() const { return is_writable_; }  // Three of its machines take writes.
   [[nodiscard]] bool is_strained() const { return is_strained_; }  // No three have been prompt of late.
-  // Whether another store should get a parcel as well as this one.
-  [[nodiscard]] bool passes_over(Instant now, const WriterLink& link, Urgency urgency) const;
+  // Whether another store should get a parcel as well as this one, after `passed` others were passed over.
+  [[nodiscard]] bool passes_over(Instant now, const WriterLink& link, Urgency urgency, int passed) const;
   // At a tick: whether its live parcels go now. Otherwise they go on filling.
   bool takes_a_write(Instant now);
   // A live parcel goes to one more store, after so many.

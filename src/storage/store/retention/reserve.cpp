@@ -23,6 +23,7 @@ class Reserve::DrawingFile final : public File {
     return file_->read_at(offset, into);
   }
   void sync() override { file_->sync(); }
+  void write_back() override { file_->write_back(); }
   void truncate(std::uint64_t size) override { file_->truncate(size); }
   void allocate(std::uint64_t size) override { file_->allocate(size); }
   std::uint64_t size() override { return file_->size(); }

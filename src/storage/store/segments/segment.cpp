@@ -26,7 +26,7 @@ constexpr std::size_t footer_bytes = 36;
 constexpr std::size_t trailer_bytes = footer_bytes + sizeof(std::uint64_t);  // With the footer's checksum.
 
 // The log's syncs share the disk, and would wait behind a whole segment's dirty pages.
-constexpr std::size_t sync_every_bytes = 4 << 20;
+constexpr std::size_t write_back_bytes = 4 << 20;
 
 std::optional<Bytes> read_exactly(File& file, std::uint64_t offset, std::size_t size) {
   try {
@@ -147,7 +147,9 @@ void SegmentWriter::add(Stream stream, Fingerprint fingerprint, ByteView encoded
   index_.push_back({stream, fingerprint, written_ + buffer_.size(),
                     static_cast<std::uint32_t>(encoded.size()), checksum(encoded)});
   Writer(buffer_).raw(encoded);
-  if (buffer_.size() >= sync_every_bytes) write_buffer();
+  if (buffer_.size() < write_back_bytes) return;
+  write_buffer();
+  file_->write_back();
 }
 
 std::uint64_t SegmentWriter::finish() {
@@ -159,6 +161,7 @@ std::uint64_t SegmentWriter::finish() {
   writer.raw(footer);
   writer(checksum(footer));
   write_buffer();
+  file_->sync();
   disk_.rename(unfinished_name_, id_.name());
   file_.reset();
   disk_.sync_names();
@@ -167,7 +170,6 @@ std::uint64_t SegmentWriter::finish() {
 
 void SegmentWriter::write_buffer() {
   file_->write_at(written_, buffer_);
-  file_->sync();
   written_ += buffer_.size();
   buffer_.clear();
 }

@@ -76,8 +76,14 @@ std::size_t configuration_bytes_charged(const archive::Block& block, const Count
 }
 
 // A guess leaves half of the room to the copies that may follow it.
-bool has_filled(const archive::Block& block, NodeId concentrator, frames::Doubt doubt) {
-  const std::size_t room = doubt == frames::Doubt::guess ? block_bytes_max / 2 : block_bytes_max;
+bool has_filled(const archive::Block& block, NodeId concentrator,
+                const archive::Configuration& configuration) {
+  // The usual frame is judged without a look at any configuration, which would miss the cache.
+  if (block.content_bytes() + block.configurations().size() * frames::configuration_bytes_max <
+      block_bytes_max / 2)
+    return false;
+  const bool is_guess = frames::doubt_in(*configuration.bytes) == frames::Doubt::guess;
+  const std::size_t room = is_guess ? block_bytes_max / 2 : block_bytes_max;
   const auto any = [](wire::ConfigTag) { return true; };
   if (block.content_bytes() + configuration_bytes_charged(block, any) < room) return false;
   std::size_t bytes = 0;
@@ -224,8 +230,7 @@ Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameR
       versions_under(frames::doubt_in(*configuration.bytes), *block, route.concentrator, record.slot) >=
           versions_max * frames::frames_a_slot(*configuration.bytes, site_->settings.rate);
   const bool capped =
-      slot_is_full ||
-      (block != nullptr && has_filled(*block, route.concentrator, frames::doubt_in(*configuration.bytes)));
+      slot_is_full || (block != nullptr && has_filled(*block, route.concentrator, configuration));
   if (!capped) {
     const std::size_t bytes = record.frame.size() + record.proof.size();
     // A live block's first configuration is free as well: there is only one such block in a window.

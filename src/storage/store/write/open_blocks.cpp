@@ -19,6 +19,7 @@ constexpr Duration late_items_gather =
 constexpr Duration dirty_max = 30s;  // Bounds the log at slow frame rates, whose windows are long.
 constexpr Duration sealing_delay_max = 2s;  // A window is sealed before its receipt is due.
 constexpr Duration kept_after_use = 1s;
+constexpr Duration room_made_ahead = 2s;
 constexpr std::size_t late_bytes_max = 192 << 20;
 constexpr std::size_t late_windows_max = 256;
 constexpr std::size_t freed_at_once_bytes = 16 << 20;
@@ -270,6 +271,18 @@ void OpenBlocks::evict(Instant now) {
     const auto& [window, open] = entry;
     return !open.dirty && !open.sealing && !is_live(now, window) && (crowded || open.in_use.passed(now));
   });
+}
+
+std::function<void()> OpenBlocks::take_job_of_making_room(Instant now) {
+  const Window window = archive::window_of(rate_.at_or_before(now));
+  const auto open = windows_.find(window);
+  // Until then, the last window's memory may yet come free.
+  if (end_of(window) - now > room_made_ahead || open == windows_.end() || !open->second.memory ||
+      std::exchange(has_made_room_after_, window) == window)
+    return nullptr;
+  const std::size_t pages = open->second.memory->full_pages();
+  if (spare_memory_->size() >= pages) return nullptr;
+  return [spare = spare_memory_, pages] { spare->fill(pages); };
 }
 
 LogNumber OpenBlocks::oldest_log_needed() const {

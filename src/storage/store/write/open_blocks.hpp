@@ -2,6 +2,7 @@
 
 #include <tsl/robin_map.h>
 
+#include <functional>
 #include <map>
 
 #include "archive/deadline.hpp"
@@ -60,6 +61,10 @@ class OpenBlocks {
   std::vector<Addition> begin_sealing(Window window);
   void end_sealing(Instant now, Window window, bool sealed);
   void evict(Instant now);
+  // A window's first frames touch all its memory at once, and clearing new memory would hold them up for
+  // tenths of a second. So if the next window would lack some, this gives a job for a worker, once. Otherwise
+  // null.
+  [[nodiscard]] std::function<void()> take_job_of_making_room(Instant now);
 
   [[nodiscard]] LogNumber oldest_log_needed() const;
   [[nodiscard]] std::size_t bytes() const;
@@ -114,6 +119,7 @@ class OpenBlocks {
   std::map<Window, OpenWindow> windows_;
   std::shared_ptr<WindowMemory::Spare> spare_memory_ = std::make_shared<WindowMemory::Spare>();
   Duration sealing_delay_{};
+  Window has_made_room_after_ = -1;
   WindowSet newly_written_;
   std::vector<BlockPtr> retired_;  // Sealed ones on the heap, which are freed a share at a time.
 };

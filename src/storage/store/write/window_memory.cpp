@@ -17,9 +17,24 @@ constexpr std::size_t cache_line_bytes = 64;
 
 void WindowMemory::Unmap::operator()(std::byte* page) const { munmap(page, page_bytes); }
 
+std::size_t WindowMemory::Spare::size() {
+  const std::scoped_lock lock(mutex_);
+  return pages_.size();
+}
+
+void WindowMemory::Spare::fill(std::size_t count) {
+  constexpr std::size_t small_page_bytes = 4 << 10;  // The kernel may have no huge ones.
+  for (std::size_t added = 0; added < count && size() < count; ++added) {
+    Page page = map_page();
+    for (std::size_t at = 0; at < page_bytes; at += small_page_bytes) page.get()[at] = {};
+    const std::scoped_lock lock(mutex_);
+    pages_.push_back(std::move(page));
+  }
+}
+
 WindowMemory::~WindowMemory() {
   const std::scoped_lock lock(spare_->mutex_);
-  spare_->pages_max_ = std::max(spare_->pages_max_, pages_.size());
+  spare_->pages_max_ = std::max(spare_->pages_max_, 2 * pages_.size());
   for (; !pages_.empty() && spare_->pages_.size() < spare_->pages_max_; pages_.pop_back())
     spare_->pages_.push_back(std::move(pages_.back()));
 }
@@ -30,6 +45,10 @@ WindowMemory::Page WindowMemory::take_page() {
     spare_->pages_.pop_back();
     return page;
   }
+  return map_page();
+}
+
+WindowMemory::Page WindowMemory::map_page() {
   // It must be aligned, so it is cut out of more.
   void* mapped =
       mmap(nullptr, page_bytes + huge_page_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

@@ -19,8 +19,14 @@ class WindowMemory final : public std::pmr::memory_resource {
   using Page = std::unique_ptr<std::byte, Unmap>;
 
  public:
-  // The pages of windows that have gone: as many as the largest had.
+  // The pages of windows that have gone: up to twice as many as the largest had.
   class Spare {
+   public:
+    [[nodiscard]] std::size_t size();
+    // Adds pages until it has so many, and has the kernel clear them. That takes long, so it is for a worker.
+    void fill(std::size_t count);
+
+   private:
     friend WindowMemory;
     std::mutex mutex_;
     std::vector<Page> pages_;
@@ -32,12 +38,15 @@ class WindowMemory final : public std::pmr::memory_resource {
   WindowMemory(const WindowMemory&) = delete;
   WindowMemory& operator=(const WindowMemory&) = delete;
 
+  [[nodiscard]] std::size_t full_pages() const { return pages_.empty() ? 0 : pages_.size() - 1; }
+
  private:
   void* do_allocate(std::size_t bytes, std::size_t alignment) override;
   void do_deallocate(void* memory, std::size_t bytes, std::size_t alignment) override;
   [[nodiscard]] bool do_is_equal(const memory_resource& other) const noexcept override {
     return this == &other;
   }
+  static Page map_page();
   Page take_page();
 
   std::shared_ptr<Spare> spare_;
