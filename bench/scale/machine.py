@@ -3,15 +3,18 @@
 import json
 import lzma
 import os
+import re
 import shutil
 import signal
 import socket
+import ssl
 import struct
 import subprocess
 import sys
 import time
 import tomllib
 import urllib.request
+from collections import Counter
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -28,6 +31,7 @@ SCENARIO_LEAD_S = 10  # By then all the storm's attacks have begun.
 LOG_BYTES = 200_000  # Of the end of each machine's logs, before compression.
 MARKS_BYTES = 32 << 20  # For the busiest machine of a site of one cell, over three minutes.
 NTP_EPOCH_S = 2_208_988_800
+COUNTER = re.compile(r"^meridian_(?!station_)(\w+_(?:total|sum|count)(?:\{.*\})?) (\S+)$", re.MULTILINE)
 
 Result = TypeVar("Result")
 
@@ -116,9 +120,23 @@ class Machine:
                 samples.append((time.time() - asked, (asked + time.time()) / 2 - stamp))
         return 1000 * float(min(samples)[1]) if samples else None
 
-    def nodes(self) -> list[str]:
+    def nodes(self) -> dict[str, dict[str, Any]]:
         nodes = tomllib.loads((self.site / "meridian.toml").read_text())["node"]
-        return [node["name"] for node in nodes if node["machine"] == self.name]
+        return {node["name"]: node for node in nodes if node["machine"] == self.name}
+
+    def counters(self) -> Counter[str]:
+        """Of its nodes that answer, added up, without those of single stations."""
+        context = ssl.create_default_context(cafile=self.site / "credentials" / "authority.crt")
+        context.load_cert_chain(self.site / "credentials" / "admin.pem")
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                             urllib.request.HTTPSHandler(context=context))
+        totals: Counter[str] = Counter()
+        for node in self.nodes().values():
+            address = f"https://{node['host']}:{node['http_port']}/metrics"
+            with suppress(OSError), opener.open(address, timeout=2) as page:
+                for name, value in COUNTER.findall(page.read().decode()):
+                    totals[name] += round(1000 * float(value))
+        return totals
 
     def audience(self) -> list[object]:
         return ["--subscribers", self.plan["subscribers"],
@@ -200,10 +218,14 @@ class Machine:
         turn_s = 3 * self.index / len(self.plan["roles"])  # So that the questions for the time don't queue.
         sleep_until(run["from"] - 5 + turn_s)
         errors_ms = [self.clock_error_ms()]
-        sleep_until(run["from"])
+        sleep_until(run["from"] - 1)
         fails = self.index in self.victims(run)
+        before = self.counters()
+        sleep_until(run["from"])
         load = meter.measure([one.pid for one in self.running.values()], self.plan["hosts"][self.index],
                              run["seconds"] / (3 if fails else 1))
+        counted = {} if fails else self.counters() - before
+        load["counted_s"] = {name: count / 1000 / (run["seconds"] + 1) for name, count in counted.items()}
         if fails:
             self.signal_all(signal.SIGSTOP if run["lose_zone"] else signal.SIGKILL)
             sleep_until(until - run["seconds"] / 3 - 1)

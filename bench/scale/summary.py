@@ -54,6 +54,18 @@ def print_cores(machines: list[dict[str, Any]]) -> None:
           ", ".join(f"{name} {used:.2f}" for name, used in sorted(threads.items()) if used > 0.1))
 
 
+def print_feeds(machines: list[dict[str, Any]]) -> None:
+    """A machine that was killed has no counts."""
+    causes: dict[str, float] = defaultdict(float)
+    for machine in machines:
+        for name, rate in machine.get("counted_s", {}).items():
+            if name.startswith("estimator_feed_bytes_total"):
+                causes[name.split('"')[1]] += rate * 8e-6
+    if causes:
+        print("Frames into the estimators, Mbit/s:",
+              ", ".join(f"{cause} {mbit_s:.0f}" for cause, mbit_s in causes.items()))
+
+
 def print_load(machines: list[dict[str, Any]]) -> bool:
     """False if a machine's results are missing, or one of its programs failed."""
     groups: dict[str, list[dict[str, Any]]] = defaultdict(list)
@@ -73,6 +85,7 @@ def print_load(machines: list[dict[str, Any]]) -> bool:
               f"{max(100 * one['busy'] / one['cores'] for one in group):14.0f}{mb:6.0f}{packets:11.0f}"
               f"{into:11.0f}{out:6.0f}{past:13}")
     print_cores(machines)
+    print_feeds(machines)
     errors_ms = [error for machine in machines for error in machine["clock_errors_ms"]]
     print(f"Clocks' errors ({errors_ms.count(None)} readings failed):",
           quantiles([abs(error) for error in errors_ms if error is not None]), "ms")

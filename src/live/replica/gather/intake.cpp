@@ -85,7 +85,8 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
       frames_foreign_(frame_counter(host, "not_its_station")),
       frames_refused_(frame_counter(host, "refused_signature")),
       slots_read_(host.metric(node::MetricType::counter, "meridian_estimator_slots_read_total",
-                              "Slots whose frames this replica decoded and verified")) {
+                              "Slots whose frames this replica decoded and verified")),
+      bytes_(host) {
   on_site(std::move(site));
 }
 
@@ -120,7 +121,7 @@ bool Intake::on_message(NodeId concentrator, ByteView message) {
   switch (kind_of(message)) {
     case wire::FeedBatch::kind:
     case wire::packed_feed_batch_kind:
-      return on_batch(concentrator, *feed, wire::read_feed_batch(message));
+      return on_batch(concentrator, *feed, wire::read_feed_batch(message), message.size());
     case wire::FeedConfiguration::kind:
       feed->on_configuration(decode<wire::FeedConfiguration>(message),
                              site_->model_at(site_->settings.rate.nearest(member_.now())));
@@ -188,7 +189,14 @@ bool Intake::afford_late_frames(Feed& feed, int count) {
   return true;
 }
 
-bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
+node::Metric& Intake::cause_of(Slot slot, const OpenSlot* open) const {
+  if (!open) return bytes_.unneeded;
+  if (slot <= member_.slot_at(-site_->settings.deadline)) return bytes_.late;
+  const int place = member_.line().place(slot);
+  return place == 0 ? bytes_.proposer : place == 1 ? bytes_.twin : open->readings ? bytes_.stand_in : bytes_.unneeded;
+}
+
+bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch, std::size_t link_bytes) {
   const Slot last_late = member_.slot_at(-site_->settings.deadline);
   const Duration steady = member_.watch().steady();
   bool can_solve_ahead = false;
@@ -202,6 +210,7 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
     feed.charge(count, member_.watch().steady());
     if (is_plausible(slot)) feeds_.count_frames(slot, count);
     OpenSlot* open = slot_for_frame(slot);
+    cause_of(slot, open) += static_cast<double>(records.size() * link_bytes / batch.records.size());
     if (open && open->count_records(via, count) > feed.records_per_slot_max()) {
       frames_surplus_ += count;
       continue;

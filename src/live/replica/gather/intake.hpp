@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agreement/member.hpp"
+#include "replica/gather/feed_bytes.hpp"
 #include "replica/gather/feeds.hpp"
 #include "replica/gather/open_slot.hpp"
 #include "replica/gather/proof_checker.hpp"
@@ -44,7 +45,8 @@ class Intake {
   [[nodiscard]] Attendance attendance(const OpenSlot& open) const;
 
  private:
-  bool on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch);
+  bool on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch, std::size_t link_bytes);
+  [[nodiscard]] node::Metric& cause_of(Slot slot, const OpenSlot* open) const;
   [[nodiscard]] bool is_settled(Slot slot) const;
   OpenSlot* slot_for_frame(Slot slot);
   bool afford_late_frames(Feed& feed, int count);
@@ -91,6 +93,7 @@ class Intake {
   node::Metric& frames_foreign_;
   node::Metric& frames_refused_;
   node::Metric& slots_read_;
+  FeedBytes bytes_;
 };
 
 }  // namespace meridian::estimator
