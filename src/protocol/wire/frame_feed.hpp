@@ -35,39 +35,32 @@ constexpr int feed_mac_copies_max = 32;
 // A replica must remember this many of a station's latest configurations from each link.
 constexpr std::size_t feed_configurations_kept = 4;
 
-// Recent slots whose frames a replica would drop unread, as others have settled them.
-struct SettledSlots {
-  static constexpr Slot span = 64;
-  Slot from = 0;
-  std::uint64_t bits = 0;  // Bit i: the slot from + i.
-  MERIDIAN_FIELDS(from, bits)
-
-  [[nodiscard]] bool includes(Slot slot) const {
-    return slot >= from && slot - span < from && (bits >> (slot - from) & 1) != 0;
-  }
-  bool operator==(const SettledSlots&) const = default;
-};
-
 // Estimator to concentrator, when the link comes up and on every change. Until then it gets no frames. It is
 // repeated about every 160 ms while the estimator hears the concentrator, which so learns when it is cut off.
+// A slot that is wanted once its time has come stays so, and no frame of it is sent twice unless it is recalled.
 struct FeedWanted {
   static constexpr std::uint8_t kind = 0x30;
   // Bit i of the low five: the slots with slot % feed_turns == i. The high three are a Shed, whose slots
-  // aren't wanted. A concentrator of release 0.3 sends those all the same, and ignores the pressure.
+  // aren't wanted.
   std::uint8_t turns = 0;
   Pressure pressure = Pressure::calm;
   // A message costs a replica as much as twenty frames. So until a slot is complete, batches are at least
   // this far apart, and this long after its time.
   Duration batch_gap{};
-  bool resend = true;  // The recent frames of newly wanted slots.
   // Bits as in `turns`. It only keeps those slots' frames, so they need no batch before the slot is complete.
   std::uint8_t unhurried = 0;
-  SettledSlots settled{};  // These aren't resent.
-  MERIDIAN_FIELDS(turns, pressure, batch_gap, resend, unhurried, settled)
+  // Slots about the present that are wanted though `turns` leaves them out, or the other way round. So a
+  // replica that stands in for one slot, or changes its turns, is sent no slot that it doesn't need.
+  std::vector<Slot> exceptions{};
+  std::uint32_t number = 0;  // It rises whenever other slots are wanted.
+  MERIDIAN_FIELDS(turns, pressure, batch_gap, unhurried, exceptions, number)
 
   [[nodiscard]] Shed shed() const { return {static_cast<std::uint8_t>(turns >> feed_turns)}; }
   [[nodiscard]] bool has_turn(Slot slot) const { return (turns >> slot % feed_turns & 1) != 0; }
-  [[nodiscard]] bool wants(Slot slot) const { return has_turn(slot) && !shed().includes(slot); }
+  [[nodiscard]] bool wants_by_turn(Slot slot) const { return has_turn(slot) && !shed().includes(slot); }
+  [[nodiscard]] bool wants(Slot slot) const {
+    return wants_by_turn(slot) == (std::ranges::find(exceptions, slot) == exceptions.end());
+  }
   [[nodiscard]] bool is_hurried(Slot slot) const { return (unhurried >> slot % feed_turns & 1) == 0; }
   bool operator==(const FeedWanted&) const = default;
 };
@@ -92,15 +85,14 @@ struct FeedBatch {
   static constexpr std::uint8_t kind = 0x32;
   // For every wanted slot up to this one, the concentrator waits for nothing more: it has sent the frame of
   // each station that is usually on time, or t + W has passed. A slot can close once all live concentrators
-  // say so. It counts this batch's records. A new FeedWanted is answered at once, and the resent
-  // frames come no later than the first batch with its `turns`.
+  // say so. It counts this batch's records. A FeedWanted that adds past slots is answered at once, and their
+  // frames come no later than the first batch with its number.
   Slot complete_through = 0;
-  std::uint8_t turns =
-      0;  // The FeedWanted that it has acted on: complete_through says nothing of other slots.
+  std::uint32_t acted_on = 0;  // The number of that FeedWanted: complete_through says nothing of other slots.
   // FrameRecords end to end, of any wanted slots, in any order. Repeats can occur. A signed frame's
   // predecessor (frames/predecessor.hpp) is among them, under that frame's slot.
   ByteView records;
-  MERIDIAN_FIELDS(complete_through, turns, records)
+  MERIDIAN_FIELDS(complete_through, acted_on, records)
 };
 
 // A FeedBatch whose records are packed has this kind in place of its own.

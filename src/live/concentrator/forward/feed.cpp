@@ -34,7 +34,7 @@ Feed::Feed(node::Host& host, const site::Settings& settings)
       recent_(rate_.slots_in(wire::feed_late_max + wire::feed_early_max) + 3) {}
 
 void Feed::on_link_up(NodeId estimator) {
-  replicas_[estimator] = {};
+  (replicas_[estimator] = {}).held.assign(recent_.size(), -1);
   for (const auto& [station, known] : configurations_) {
     for (const auto& configuration : known)
       host_.send(peer_of(estimator), wire::FeedConfiguration{station, configuration->frame});
@@ -46,25 +46,22 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
   const auto found = replicas_.find(estimator);
   if (found == replicas_.end()) return;
   Replica& replica = found->second;
-  replica.last_heard = now;
-  const wire::FeedWanted before = std::exchange(replica.wanted, wanted);
-  if (before.turns == wanted.turns) return;
-  ++run_;
-  for (int turn = 0; turn < wire::feed_turns; ++turn) {
-    if (before.has_turn(turn)) replica.wanted_through[turn] = rate_.at_or_before(now);
+  const Slot present = rate_.at_or_before(now);
+  const Instant since = std::clamp(std::exchange(replica.last_heard, now), now - wire::feed_late_max, now);
+  const wire::FeedWanted before = std::exchange(replica.wanted, std::move(wanted));
+  for (Slot slot = rate_.at_or_before(since - resend_span_); slot <= present; ++slot) {
+    if (before.wants(slot)) replica.hold(slot);
   }
-  if (wanted.resend) add_recent(now, replica, before);
-  if (!replica.backed_up) send(now, estimator, replica, replica.live);
-}
-
-void Feed::add_recent(Instant now, Replica& replica, const wire::FeedWanted& before) {
+  ++run_;
+  bool adds_past_slots = false;
   const Slot newest = rate_.at_or_after(now + wire::feed_early_max);
   for (Slot slot = rate_.at_or_after(now - resend_span_); slot <= newest; ++slot) {
-    const RecentSlot& recent = recent_[slot % recent_.size()];
-    if (recent.slot == slot && replica.wanted.wants(slot) && !before.wants(slot) &&
-        !replica.wanted.settled.includes(slot))
+    if (!replica.wanted.wants(slot) || before.wants(slot) || replica.holds(slot)) continue;
+    adds_past_slots |= slot <= present;
+    if (const RecentSlot& recent = recent_[slot % recent_.size()]; recent.slot == slot)
       owe(replica.live, recent, 0);
   }
+  if (adds_past_slots && !replica.backed_up) send(now, estimator, replica, replica.live);
 }
 
 void Feed::on_recall(NodeId estimator, wire::FeedRecall recall) {
@@ -72,8 +69,8 @@ void Feed::on_recall(NodeId estimator, wire::FeedRecall recall) {
   const auto found = replicas_.find(estimator);
   if (found == replicas_.end()) return;
   // It had that turn while it wasn't linked, and frames of that slot may still come.
-  Slot& wanted_through = found->second.wanted_through[recall.slot % wire::feed_turns];
-  wanted_through = std::max(wanted_through, recall.slot);
+  found->second.hold(recall.slot);
+  ++run_;
   const RecentSlot& recent = recent_[recall.slot % recent_.size()];
   if (recent.slot == recall.slot) owe(found->second.late, recent, 0);
 }
@@ -141,14 +138,13 @@ void Feed::begin_run(Instant now, RecentSlot& recent, bool on_time) {
   if (rate_.time_of(slot) < now - resend_span_) {
     if (pressure_ != wire::Pressure::calm) return;
     for (auto& [estimator, replica] : replicas_) {
-      const bool had_turn = slot <= replica.wanted_through[slot % wire::feed_turns];
-      if (replica.wanted.wants(slot) || (had_turn && !replica.wanted.shed().includes(slot)))
+      if (replica.takes(slot))
         owe(replica.late, recent, recent.records.size());
     }
     return;
   }
   for (auto& [estimator, replica] : replicas_) {
-    if (!replica.wanted.wants(slot)) continue;
+    if (!replica.takes(slot)) continue;
     owe(replica.live, recent, recent.records.size());
     if (const Instant cutoff = rate_.time_of(slot) + prompt_cutoff_; now <= cutoff)
       replica.due = std::min(replica.due, cutoff);
@@ -205,7 +201,7 @@ void Feed::send_due(Instant now, Slot complete_through, Flush flush) {
     bool completes_a_turn = false;
     for (Slot slot = std::max(replica.told_complete, complete_through - wire::feed_turns);
          slot < complete_through;) {
-      completes_a_turn |= replica.wanted.wants(++slot);
+      completes_a_turn |= replica.takes(++slot);
     }
     const auto first = std::ranges::find_if(
         replica.live, [&wanted = replica.wanted](const Tail& tail) { return wanted.is_hurried(tail.slot); });
@@ -240,7 +236,7 @@ void Feed::send(Instant now, NodeId estimator, Replica& replica, Tails& tails) {
   tails.erase(tails.begin(), tail);
   message_.clear();
   Writer{message_}(wire::packed_feed_batch_kind,
-                   wire::FeedBatch{complete_through_, replica.wanted.turns, records_});
+                   wire::FeedBatch{complete_through_, replica.wanted.number, records_});
   host_.send(peer_of(estimator), ByteView(message_));
   replica.due = Instant::max();
   replica.last_sent = now;

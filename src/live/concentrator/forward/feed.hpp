@@ -56,14 +56,19 @@ class Feed {
 
   struct Replica {
     wire::FeedWanted wanted;
-    // By turn. Only an estimate's author corrects it, so it needs late frames after it has given up the turn.
-    std::array<Slot, wire::feed_turns> wanted_through{};
+    // A ring of the slots that it wanted when their time had come, under earlier words. Only an estimate's
+    // author corrects it, so it needs late frames after it has given up the turn.
+    std::vector<Slot> held;
     Tails live, late;
     Instant due = Instant::max();  // Of the first in `live` that a prompt correction is waiting for.
     bool urgent = false;
     bool backed_up = false;
     Instant drained, flushed, late_sent, last_sent, last_heard;
     Slot told_complete = 0;
+
+    void hold(Slot slot) { held[slot % held.size()] = slot; }
+    [[nodiscard]] bool holds(Slot slot) const { return held[slot % held.size()] == slot; }
+    [[nodiscard]] bool takes(Slot slot) const { return wanted.wants(slot) || holds(slot); }
   };
 
   struct RecentSlot {
@@ -77,7 +82,6 @@ class Feed {
   void begin_run(Instant now, RecentSlot& recent, bool on_time);
   static void owe(Tails& tails, const RecentSlot& recent, std::size_t offset);
 
-  void add_recent(Instant now, Replica& replica, const wire::FeedWanted& before);
   bool has_room(Instant now, NodeId estimator, Replica& replica);
   void send(Instant now, NodeId estimator, Replica& replica, Tails& tails);
 

@@ -19,6 +19,7 @@ class Allowance {
     return left_ > 0;
   }
   void spend(double amount) { left_ -= amount; }
+  void refund(double amount) { left_ += amount; }
 
  private:
   Duration savings_max_;

@@ -41,7 +41,7 @@ void Feed::on_link_up(const grid::Model& model) {
 void Feed::on_link_down() {
   linked_ = false;
   stations_lead = 0us;
-  complete_through_ = {};
+  acted_on_.reset();
 }
 
 bool Feed::is_listed_by(const grid::Station& station) const {
@@ -96,14 +96,12 @@ void Feed::on_stations(wire::FeedStations message) {
 }
 
 bool Feed::on_batch(const wire::FeedBatch& batch, Duration steady) {
-  const auto before = complete_through_;
+  const bool is_news = acted_on_ != batch.acted_on || told_complete_ != batch.complete_through;
   linked_ = true;
   heard_at_ = steady;
   told_complete_ = batch.complete_through;
-  for (int place = 0; place < cycle; ++place) {
-    if (wire::FeedWanted{batch.turns}.wants(place)) complete_through_[place] = batch.complete_through;
-  }
-  return complete_through_ != before;
+  acted_on_ = batch.acted_on;
+  return is_news;
 }
 
 Feed::Table& Feed::table_for(const grid::Model& model) {

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "replica/gather/allowance.hpp"
+#include "replica/gather/order.hpp"
 #include "replica/gather/slot_readings.hpp"
 #include "site/timetable.hpp"
 #include "wire/feed_phasors.hpp"
@@ -35,7 +36,7 @@ class Feed {
   void on_link_down();
   void on_configuration(const wire::FeedConfiguration& message, const grid::ModelPtr& model);
   void on_stations(wire::FeedStations message);
-  // True if it completes a slot.
+  // True if it may complete a slot.
   bool on_batch(const wire::FeedBatch& batch, Duration steady);
 
   // Null if the configuration is unknown, or if the station doesn't list this concentrator in `model`.
@@ -54,8 +55,8 @@ class Feed {
   wire::FeedPhasors tell_phasors(std::span<const site::ModelVersion> models, int count);
 
   [[nodiscard]] bool is_listed_by(const grid::Station& station) const;
-  [[nodiscard]] bool is_complete(Slot slot) const {
-    return complete_through_[slot % cycle] >= slot || is_quiet();
+  [[nodiscard]] bool is_complete(Slot slot, const Order& order) const {
+    return (acted_on_ && told_complete_ >= slot && order.covers(slot, *acted_on_)) || is_quiet();
   }
   [[nodiscard]] bool is_quiet() const { return may_be_quiet && linked_ && stations_.empty(); }
   [[nodiscard]] Slot told_complete() const { return told_complete_; }  // Its time, less W at most.
@@ -86,9 +87,6 @@ class Feed {
   Allowance late_frames{2s};
 
  private:
-  static constexpr int cycle =
-      wire::feed_turns * wire::Shed::period;  // What is wanted repeats after so many.
-
   // Its decoders are kept, or going to and fro between two configurations would build one for every frame.
   struct Configuration {
     frames::ConfigurationPtr parsed;
@@ -117,7 +115,7 @@ class Feed {
   SlotRate rate_;
   bool linked_ = false;
   Duration heard_at_{};
-  std::array<Slot, cycle> complete_through_{};
+  std::optional<std::uint32_t> acted_on_;  // As in the last batch on this link.
   Slot told_complete_ = 0;
   std::vector<wire::FeedStation> stations_;
   mutable std::vector<Listed> listed_;

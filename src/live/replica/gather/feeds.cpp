@@ -83,7 +83,7 @@ void Feeds::on_link_up(NodeId concentrator) {
     return host_.disconnect(peer_of(concentrator));  // So that it starts afresh once a ban is lifted.
   feed->on_link_up(*site_->ready_model_at(present_));
   forget_cover(concentrator);
-  host_.send(peer_of(concentrator), wanted_);
+  host_.send(peer_of(concentrator), order_.wanted());
 }
 
 void Feeds::on_link_down(NodeId concentrator) {
@@ -98,33 +98,24 @@ void Feeds::on_stations(NodeId concentrator, wire::FeedStations stations) {
 }
 
 bool Feeds::is_wanted(Slot slot) const {
-  return wanted_.wants(slot) || watch_.since(last_wanted_at_[slot % wire::feed_turns]) < round_trip_max;
+  return has_asked_for(slot) || watch_.since(last_wanted_at_[slot % wire::feed_turns]) < round_trip_max;
 }
 
-void Feeds::set_wanted(std::uint8_t turns, std::uint8_t unhurried, wire::Shed shed, wire::Pressure pressure,
-                       const std::function<wire::SettledSlots()>& settled) {
+void Feeds::ask_for(const Order::Needs& needs, Order::Window window, wire::Pressure pressure) {
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
-    if (wanted_.has_turn(turn)) last_wanted_at_[turn] = watch_.steady();
+    if (order_.wanted().has_turn(turn)) last_wanted_at_[turn] = watch_.steady();
   }
-  const wire::FeedWanted wanted{
-      .turns = static_cast<std::uint8_t>(turns | shed.eighths << wire::feed_turns),
-      .pressure = pressure,
-      .batch_gap = std::chrono::floor<std::chrono::milliseconds>(batch_cost * std::ssize(feeds_)),
-      .unhurried = unhurried};
-  // Wanting less can wait for the next repeat.
-  const int new_turns = turns & (~wanted_.turns | (wanted_.unhurried & ~unhurried));
-  const bool is_urgent = new_turns != 0 || shed < wanted_.shed() || wanted.batch_gap != wanted_.batch_gap;
-  wanted_ = wanted;
-  if (!is_urgent) return;
+  for (const Slot slot : needs.slots) last_wanted_at_[slot % wire::feed_turns] = watch_.steady();
+  const auto batch_gap = std::chrono::floor<std::chrono::milliseconds>(batch_cost * std::ssize(feeds_));
+  if (!order_.revise(needs, window, pressure, batch_gap)) return;
   told_all_at_ = watch_.steady();
-  wire::FeedWanted told = wanted;
-  told.settled = settled();
-  for (const auto& [id, feed] : feeds_) host_.send(peer_of(id), told);
+  const Bytes message = encode(order_.wanted());
+  for (const auto& [id, feed] : feeds_) host_.send(peer_of(id), ByteView(message));
 }
 
 Duration Feeds::silence_max(const Feed& feed) const {
   if (feed.is_quiet()) return 2 * wire::quiet_feed_heartbeat;
-  return wanted_.pressure == wire::Pressure::calm ? calm_silence_max : agreement::strained_silence_max;
+  return order_.wanted().pressure == wire::Pressure::calm ? calm_silence_max : agreement::strained_silence_max;
 }
 
 void Feeds::measure_lag() {
@@ -225,19 +216,19 @@ int Feeds::count_heard() const {
 
 bool Feeds::have_finished(Slot slot) const {
   return std::ranges::all_of(
-      feeds_, [&](const auto& entry) { return entry.second.is_complete(slot) || is_silent(entry.second); });
+      feeds_, [&](const auto& entry) { return entry.second.is_complete(slot, order_) || is_silent(entry.second); });
 }
 
 int Feeds::count_unfinished(Slot slot, NodeId except) const {
   return static_cast<int>(std::ranges::count_if(feeds_, [&](const auto& entry) {
-    return entry.first != except && !entry.second.is_complete(slot) && is_live(entry.second);
+    return entry.first != except && !entry.second.is_complete(slot, order_) && is_live(entry.second);
   }));
 }
 
 bool Feeds::grant_grace(Slot slot, NodeId except) {
   bool granted = false;
   for (auto& [id, feed] : feeds_) {
-    if (id == except || feed.is_complete(slot) || !is_live(feed) ||
+    if (id == except || feed.is_complete(slot, order_) || !is_live(feed) ||
         !feed.graces.has_some(watch_.steady(), graces_per_second))
       continue;
     feed.graces.spend(1);
@@ -249,7 +240,7 @@ bool Feeds::grant_grace(Slot slot, NodeId except) {
 bool Feeds::is_thin(Slot slot, const SlotReadings& readings) const {
   if (readings.stations_absent() == 0) return false;
   const auto unfinished = std::ranges::count_if(
-      feeds_, [&](const auto& entry) { return !entry.second.is_complete(slot) && !is_gone(entry.second); });
+      feeds_, [&](const auto& entry) { return !entry.second.is_complete(slot, order_) && !is_gone(entry.second); });
   if (unfinished == 0) return false;
   const grid::Model& model = readings.model();
   // What has been said of each station. A path that has finished without its frame shows that it is late,
@@ -258,7 +249,7 @@ bool Feeds::is_thin(Slot slot, const SlotReadings& readings) const {
   std::vector<Word> words(model.stations.size());
   for (const auto& [id, feed] : feeds_) {
     if (is_gone(feed)) continue;
-    const bool finished = feed.is_complete(slot);
+    const bool finished = feed.is_complete(slot, order_);
     const Word usual = counted_at_ - feed.heard_at() > round_trip_max ? was_awaited : awaited;
     for (const auto [index, is_awaited] : feed.listed_stations(model))
       words[index] = std::max(words[index], finished ? late : is_awaited ? usual : may_come);
@@ -287,7 +278,7 @@ bool Feeds::is_thin(Slot slot, const SlotReadings& readings) const {
 std::vector<NodeId> Feeds::silent_for(Slot slot) const {
   std::vector<NodeId> silent;
   for (const auto& [id, feed] : feeds_) {
-    if (!feed.is_complete(slot) && !is_live(feed)) silent.push_back(id);
+    if (!feed.is_complete(slot, order_) && !is_live(feed)) silent.push_back(id);
   }
   return silent;
 }
@@ -360,7 +351,7 @@ void Feeds::on_tick(Slot present) {
   repeat_phase_ = (repeat_phase_ + 1) % wanted_repeat_ticks;
   if (watch_.since(told_all_at_) < wanted_repeat) return;
   for (const auto& [id, feed] : feeds_) {
-    if (id % wanted_repeat_ticks == repeat_phase_ && is_live(feed)) host_.send(peer_of(id), wanted_);
+    if (id % wanted_repeat_ticks == repeat_phase_ && is_live(feed)) host_.send(peer_of(id), order_.wanted());
   }
 }
 

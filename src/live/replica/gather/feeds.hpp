@@ -27,11 +27,9 @@ class Feeds {
 
   // Null for a concentrator that is banned or unknown.
   Feed* find(NodeId concentrator);
-  // Bit i: the slots with slot % feed_turns == i. Both sets are as in wire::FeedWanted. `settled` is asked
-  // only if the concentrators are told at once.
-  void set_wanted(std::uint8_t turns, std::uint8_t unhurried, wire::Shed shed, wire::Pressure pressure,
-                  const std::function<wire::SettledSlots()>& settled);
-  // Or was until lately. A concentrator that hasn't yet heard otherwise counts what it sends as delivered, so
+  void ask_for(const Order::Needs& needs, Order::Window window, wire::Pressure pressure);
+  [[nodiscard]] bool has_asked_for(Slot slot) const { return order_.wanted().wants(slot); }
+  // Whether a slot of its turn has been lately. A concentrator that hasn't yet heard otherwise counts what it sends as delivered, so
   // that must be kept in case the turn comes back.
   [[nodiscard]] bool is_wanted(Slot slot) const;
 
@@ -86,7 +84,7 @@ class Feeds {
   const agreement::Peers& peers_;
   std::map<NodeId, Feed> feeds_;
   std::map<NodeId, int> stations_listed_;
-  wire::FeedWanted wanted_;
+  Order order_;
   Duration told_all_at_{};
   Duration counted_at_{};
   Duration lag_{};

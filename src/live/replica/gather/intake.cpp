@@ -154,21 +154,12 @@ bool Intake::is_settled(Slot slot) const {
          member_.voter().is_proposed({slot, 1});
 }
 
-wire::SettledSlots Intake::settled_slots() const {
-  const Slot present = member_.slot_at(0s);
-  wire::SettledSlots settled{.from = present - wire::SettledSlots::span + 1};
-  for (Slot slot = settled.from; slot <= present; ++slot) {
-    if (!slots_.contains(slot) && is_settled(slot)) settled.bits |= std::uint64_t{1} << (slot - settled.from);
-  }
-  return settled;
-}
-
 // A frame's stamp opens a slot only near our own time, and only one that we asked for.
 OpenSlot* Intake::slot_for_frame(Slot slot) {
   if (const auto found = slots_.find(slot); found != slots_.end()) return &found->second;
   const bool current =
       slot >= first_slot() && slot <= site_->settings.rate.nearest(member_.now() + wire::feed_early_max);
-  return current && !is_settled(slot) && feeds_.is_wanted(slot) && !member_.given_up().includes(slot)
+  return current && !is_settled(slot) && feeds_.is_wanted(slot)
              ? &open(slot)
              : nullptr;
 }

@@ -31,7 +31,6 @@ class Intake {
   [[nodiscard]] Instant latest_close(Slot slot) const;  // Of one that isn't thin.
   // Whatever frames of it haven't come yet never will. Only a long deadline leaves time beyond that.
   [[nodiscard]] bool is_past_resending(Slot slot) const;
-  [[nodiscard]] wire::SettledSlots settled_slots() const;
   // For a slot that is being read. Sets frames_in_at and closed_at once they are due; otherwise asks for a
   // wake when they may be. A thin one leaves time for a solve of this length.
   void try_to_close(Slot slot, OpenSlot& open, Duration solve);

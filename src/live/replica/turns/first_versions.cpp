@@ -14,9 +14,17 @@ using agreement::Line;
 constexpr int holders = 2;  // Of each slot: its proposer and its twin.
 // A slot is opened and prepared this long before its time: more than a continental round trip less W.
 constexpr Duration opening_lead = 60ms;
-// Frames are asked for this far ahead of a turn, and for this long after the last.
+// Frames are asked for this far ahead of a turn.
 constexpr Duration wanting_lead = 120ms;
-constexpr Duration wanting_linger = 500ms;
+// A concentrator's clock may be this far behind ours, and it still resends no slot that we haven't named.
+constexpr Duration clocks_apart = 100ms;
+constexpr Duration hurry_linger = 500ms;
+// Of all slots: those that a replica may ask for in vain from third place or later, while it hears one ahead.
+// With five replicas that adds an eighth to the holders' bytes. Its savings cover the slots that are under way
+// when two fail, at any rate of frames.
+constexpr double needless_share = 0.05;
+constexpr double needless_least = 1;  // A second.
+constexpr Duration needless_savings = 5s;
 // Between two places of the timetable: time for a value to be made and to come, at the least.
 constexpr Duration timetable_step = 30ms;
 // Gateways say "skipped" this long before the deadline, and agreement takes a crossing before that.
@@ -59,6 +67,7 @@ FirstVersions::FirstVersions(node::Host& host, const site::Settings& settings, a
       lane_(host.make_worker("solve", 1, node::Priority::live), setup, solver_threads,
             std::bind_front(&FirstVersions::on_solved, this)),
       governor_(settings.deadline - finishing_lead - settings.wait - settings.hop, settings.rate),
+      needless_requests_(needless_savings),
       frames_time_(host, "frames"),
       proofs_time_(host, "proofs"),
       solve_time_(host, "solve"),
@@ -263,6 +272,20 @@ void FirstVersions::govern() {
   member_.set_load(governor_.is_strained(), governor_.wish());
 }
 
+// Whether we would hold this slot if none were given up.
+bool FirstVersions::keeps_turn(Slot slot, int place) const {
+  return place == 0 || (place < holders && !is_saturated(slot) && !member_.peers().most_are_strained());
+}
+
+// A win is refunded, so a replica that is needed never runs short.
+bool FirstVersions::may_ask_to_stand_in(Slot slot) {
+  if (feeds_.has_asked_for(slot) || member_.line().awaited_ahead(slot) == 0) return true;
+  const double per_second = std::max(needless_share * settings_.rate.per_second, needless_least);
+  if (!needless_requests_.has_some(member_.watch().steady(), per_second)) return false;
+  needless_requests_.spend(1);
+  return true;
+}
+
 void FirstVersions::plan() {
   govern();
   const Duration steady = member_.watch().steady();
@@ -272,11 +295,15 @@ void FirstVersions::plan() {
   }
   const Slot last = member_.slot_at(wanting_lead);
   const Slot first = std::max(member_.slot_at(-settings_.deadline) + 1, intake_.first_slot());
+  const Slot present = member_.slot_at(0s);
+  needs_.slots.clear();
   for (Slot slot = first; slot <= last; ++slot) {
     const auto known = slots_.find(slot);
     if (member_.voter().is_proposed({slot, 1}) || (known == slots_.end() && intake_.is_past_resending(slot)))
       continue;
     const int ours = place(slot);
+    if (const int turn = 1 << slot % wire::feed_turns; slot >= present && slot > last - wire::feed_turns)
+      needs_.turns = keeps_turn(slot, ours) ? needs_.turns | turn : needs_.turns & ~turn;
     if (duty(slot, ours) == Duty::none) continue;
     const Instant start = start_time(slot, ours);
     const bool due = member_.now() >= start;
@@ -287,11 +314,11 @@ void FirstVersions::plan() {
     const bool starts_late = governor_.is_strained() && member_.now() > intake_.latest_close(slot);
     const bool admitted = due && can_finish(slot, (starts_late ? 3 : 2) * typical_solve_);
     const bool is_read = known != slots_.end() && known->second.readings;
-    const bool reads = admitted && (is_read || !has_backlog(duty(slot, ours)));
+    const bool reads = admitted && (is_read || (!has_backlog(duty(slot, ours)) && (ours < holders || may_ask_to_stand_in(slot))));
     if ((ours < holders || reads) && !intake_.is_past_resending(slot)) {
-      wanted_until_[slot % wire::feed_turns] = steady + wanting_linger;
+      needs_.slots.push_back(slot);
       if (ours != 1 || (!may_defer_reading(slot) && slot > member_.slot_at(-settings_.wait)))
-        hurried_until_[slot % wire::feed_turns] = steady + wanting_linger;
+        hurried_until_[slot % wire::feed_turns] = steady + hurry_linger;
     }
     if (!admitted) continue;
     // Promises void the round of whoever is ahead, so only the proposer gathers them early.
@@ -301,14 +328,12 @@ void FirstVersions::plan() {
     open.stands_in |= !is_read && ours >= holders;
     intake_.read(slot, open);
   }
-  const auto turns_of = [&](const auto& until) {
-    std::uint8_t turns = 0;
-    for (int turn = 0; turn < wire::feed_turns; ++turn) turns |= (until[turn] > steady) << turn;
-    return turns;
-  };
-  const std::uint8_t turns = turns_of(wanted_until_);
-  feeds_.set_wanted(turns, turns & ~turns_of(hurried_until_), member_.given_up().shed(), member_.pressure(),
-                    [this] { return intake_.settled_slots(); });
+  needs_.unhurried = 0;
+  for (int turn = 0; turn < wire::feed_turns; ++turn)
+    needs_.unhurried |= (hurried_until_[turn] <= steady) << turn & needs_.turns;
+  needs_.shed = member_.given_up().shed();
+  const Duration resend_span = wire::resend_span(settings_.wait, settings_.hop, settings_.deadline);
+  feeds_.ask_for(needs_, {member_.slot_at(-resend_span - clocks_apart), present, last}, member_.pressure());
   advance();
 }
 
@@ -407,10 +432,8 @@ void FirstVersions::on_decided(Slot slot, const OpenSlot& open, bool ours) {
     if (place(slot) > 0) twin_wait_.note_win(member_.watch().steady());
   }
   if (!ours && place(slot) == 1) twin_wait_.note_loss();
-  if (!ours && open.stands_in) {
-    rests_until_ = member_.watch().steady() + standing_in_rest;
-    wanted_until_[slot % wire::feed_turns] = {};
-  }
+  if (open.stands_in && ours) needless_requests_.refund(1);
+  if (open.stands_in && !ours) rests_until_ = member_.watch().steady() + standing_in_rest;
   if ((open.closed_at || open.deferral) && place(slot) == 1 && waits_as_twin(slot))
     twin_wait_.note_proposal(open.solved_version > 0, typical_solve_);
   if (!ours && open.deferral) twin_wait_.note_reading(open.readings.has_value());

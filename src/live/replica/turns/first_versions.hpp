@@ -26,7 +26,10 @@ namespace meridian::estimator {
 // heard gets as long as we would need before we repeat its work, and work that proves needless makes us wait
 // longer the next time. See journal/storms-slow-state.md.
 //
-// The exception is overload. While most replicas are strained each keeps to its own turns, and if that isn't
+// Invariant: lateness adds few bytes. A slot's frames go to its two holders, to a replica that wins it or has
+// nobody ahead who is heard, and otherwise only within a small allowance.
+//
+// That allowance is one exception to the first invariant, and overload is the other. While most replicas are strained each keeps to its own turns, and if that isn't
 // enough they give up the same share of the timestamps (governor.hpp).
 class FirstVersions {
  public:
@@ -69,6 +72,8 @@ class FirstVersions {
   [[nodiscard]] bool has_waited(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] bool awaits_last_words(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] Duration time_queued(Slot slot, const OpenSlot& open) const;
+  [[nodiscard]] bool keeps_turn(Slot slot, int place) const;
+  bool may_ask_to_stand_in(Slot slot);
   void govern();
   void solve_ahead(Slot slot, OpenSlot& open);
   void on_solved(Instant now, agreement::Key key, const agreement::Value& value);
@@ -89,7 +94,9 @@ class FirstVersions {
   Duration typical_solve_{};
   bool last_had_rivals_ = false;  // The slot last solved. The next one's may only have yet to come.
   Duration rests_until_{};        // From standing in. Steady.
-  std::array<Duration, wire::feed_turns> wanted_until_{}, hurried_until_{};
+  Order::Needs needs_;
+  std::array<Duration, wire::feed_turns> hurried_until_{};
+  Allowance needless_requests_;
 
   StageTime frames_time_;
   StageTime proofs_time_;
