@@ -49,11 +49,7 @@ class FeedBytes : public ::testing::TestWithParam<std::uint64_t> {
 
   void expect_bounded_bytes_and_recovery(const std::function<void()>& trouble) {
     const Instant began = world.now();
-    const Slot first = cluster.present();
     trouble();
-    { int sk = 0, n = 0; for (const auto& [slot, r] : cluster.watcher(0).first_records) if (slot >= first) { ++n; sk += r.skip_reason.has_value(); }
-      std::string t; for (const char* c : {"proposer", "twin", "stand_in", "late", "unneeded"}) { double v = 0; for (auto* h : cluster.with(Role::estimator)) v += h->metric_value("meridian_estimator_feed_bytes_total", fmt::format(R"(cause="{}")", c)); t += fmt::format(" {} {:.0f}", c, v / 1000); }
-      fmt::print("TMP {} x{:.2f} skipped {}/{}{}\n", ::testing::UnitTest::GetInstance()->current_test_info()->name(), sent / due_a_second / to_seconds(world.now() - began), sk, n, t); }
     EXPECT_LE(sent / due_a_second / to_seconds(world.now() - began), multiple_max);
     for (SimulatedHost* host : cluster.nodes()) host->lag = 0us;
     world.run_for(3s);

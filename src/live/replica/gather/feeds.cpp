@@ -128,6 +128,13 @@ void Feeds::measure_lag() {
   lag_ = lags.empty() ? 0us : *middle;
 }
 
+bool Feeds::are_several_behind() const {
+  const auto is_behind = [&](const auto& entry) {
+    return entry.second.lag > 0us && is_live(entry.second) && !entry.second.is_quiet();
+  };
+  return std::ranges::count_if(feeds_, is_behind) > 1;
+}
+
 bool Feeds::is_live(const Feed& feed) const {
   return feed.linked() && watch_.since(feed.heard_at()) <= silence_max(feed);
 }
@@ -164,9 +171,10 @@ void Feeds::count_live() {
 }
 
 // It leaves the line only for two others, and otherwise goes to its end: one alone may be unable to solve
-// every slot, and a lying concentrator could choose that one.
+// every slot, and a lying concentrator could choose that one. While concentrators are behind, each replica
+// misses other ones from moment to moment, and to pass the turns round would only add bytes to their links.
 void Feeds::note_thin_slot() {
-  if (peers_.most_are_strained()) return;
+  if (peers_.most_are_strained() || are_several_behind()) return;
   if (hears_fewer()) unsettled_at_ = watch_.steady();
   lacks_stations_ |= counted_at_ - heard_most_at_ > counts_lag;
   thin_at_ = watch_.steady();

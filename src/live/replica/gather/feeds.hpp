@@ -52,6 +52,8 @@ class Feeds {
   bool grant_grace(Slot slot, NodeId except);
   // How far most of those that are heard are behind. No minority can raise it.
   [[nodiscard]] Duration lag() const { return lag_; }
+  // At least two are a slot behind, so no lone liar is the cause.
+  [[nodiscard]] bool are_several_behind() const;
   // Whether enough is missing to spoil the estimate, of what concentrators that have yet to finish the slot
   // may have. That happens when they or this replica have stalled, when it is cut off from some, or has only
   // just asked for the slot.

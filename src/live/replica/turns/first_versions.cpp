@@ -19,12 +19,15 @@ constexpr Duration wanting_lead = 120ms;
 // A concentrator's clock may be this far behind ours, and it still resends no slot that we haven't named.
 constexpr Duration clocks_apart = 100ms;
 constexpr Duration hurry_linger = 500ms;
-// Of all slots: those that a replica may ask for in vain from third place or later, while it hears one ahead.
+// Of all slots: those that a replica may ask for in vain after their time, while it hears one ahead.
 // With five replicas that adds an eighth to the holders' bytes. Its savings cover the slots that are under way
 // when two fail, at any rate of frames.
 constexpr double needless_share = 0.05;
 constexpr double needless_least = 1;  // A second.
 constexpr Duration needless_savings = 5s;
+// While concentrators are behind, those ahead are most likely waiting for them. A stand-in's copy may then win,
+// but only by delaying theirs and the next slots'. So it counts as this many.
+constexpr double cost_on_slow_links = 6;
 // Between two places of the timetable: time for a value to be made and to come, at the least.
 constexpr Duration timetable_step = 30ms;
 // Gateways say "skipped" this long before the deadline, and agreement takes a crossing before that.
@@ -277,12 +280,16 @@ bool FirstVersions::keeps_turn(Slot slot, int place) const {
   return place == 0 || (place < holders && !is_saturated(slot) && !member_.peers().most_are_strained());
 }
 
-// A win is refunded, so a replica that is needed never runs short.
-bool FirstVersions::may_ask_to_stand_in(Slot slot) {
-  if (feeds_.has_asked_for(slot) || member_.line().awaited_ahead(slot) == 0) return true;
+// A slot whose time has come is on its way to two replicas already, whatever the line now says. A stand-in's
+// win is refunded, so one that is needed doesn't run short.
+bool FirstVersions::may_ask_for(Slot slot) {
+  if (slot > member_.slot_at(0s) || feeds_.has_asked_for(slot)) return true;
+  const bool links_are_slow = feeds_.are_several_behind();
+  if (member_.line().awaited_ahead(slot) == 0 && !(links_are_slow && member_.peers().all_hear_all()))
+    return true;
   const double per_second = std::max(needless_share * settings_.rate.per_second, needless_least);
   if (!needless_requests_.has_some(member_.watch().steady(), per_second)) return false;
-  needless_requests_.spend(1);
+  needless_requests_.spend(links_are_slow ? cost_on_slow_links : 1);
   return true;
 }
 
@@ -314,8 +321,9 @@ void FirstVersions::plan() {
     const bool starts_late = governor_.is_strained() && member_.now() > intake_.latest_close(slot);
     const bool admitted = due && can_finish(slot, (starts_late ? 3 : 2) * typical_solve_);
     const bool is_read = known != slots_.end() && known->second.readings;
-    const bool reads = admitted && (is_read || (!has_backlog(duty(slot, ours)) && (ours < holders || may_ask_to_stand_in(slot))));
+    const bool reads = admitted && (is_read || !has_backlog(duty(slot, ours)));
     if ((ours < holders || reads) && !intake_.is_past_resending(slot)) {
+      if (!may_ask_for(slot)) continue;
       needs_.slots.push_back(slot);
       if (ours != 1 || (!may_defer_reading(slot) && slot > member_.slot_at(-settings_.wait)))
         hurried_until_[slot % wire::feed_turns] = steady + hurry_linger;

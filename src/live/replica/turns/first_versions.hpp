@@ -73,7 +73,7 @@ class FirstVersions {
   [[nodiscard]] bool awaits_last_words(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] Duration time_queued(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] bool keeps_turn(Slot slot, int place) const;
-  bool may_ask_to_stand_in(Slot slot);
+  bool may_ask_for(Slot slot);
   void govern();
   void solve_ahead(Slot slot, OpenSlot& open);
   void on_solved(Instant now, agreement::Key key, const agreement::Value& value);
