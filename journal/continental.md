@@ -339,3 +339,9 @@ a gateway, from decision to sent            1.5       38       45      0        
 ```
 
 Of the slowest 1%, 12 were last for a subscriber, 3 for the frames and 3 for the wait to ask for the check. Half of the subscribers were done 3 ms after the last gateway had sent, 90% after 16 ms, and the last after 28. Their machines were under 30% busy, lost half a core each to their hosts, and took in up to 218 Mbit/s in bursts. The floor's last subscriber is 10 ms behind its first for the same reasons. So on these machines the tail is bytes and stalls, and coding against keys is what would shorten it. The check's 16.5 ms, against the floor's 3, is the largest part that is computing.
+
+## With requests by the slot
+
+The seeded world now shows the collapse, and [asking by the slot](asking-by-slot.md) cures it there.
+
+**The question for 30,000 buses** (92 machines, the plan that collapsed): does the storm with a machine of each role down now skip nothing, and do the counts by cause show the same waste in the old program as the seeded world did? One machine has no tunnels, no stolen cores and too few cores for 74 of nodes.
