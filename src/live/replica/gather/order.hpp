@@ -17,7 +17,7 @@ class Order {
   struct Needs {
     std::uint8_t turns = 0, unhurried = 0;  // As in wire::FeedWanted, but without the shed.
     wire::Shed shed;
-    std::vector<Slot> slots;  // In order. Past ones need to be named only once.
+    std::vector<Slot> slots;  // In order, perhaps twice. Past ones need to be named only once.
   };
   // No concentrator resends a slot before `oldest`, and the turns alone decide those after `last`.
   struct Window {

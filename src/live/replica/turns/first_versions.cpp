@@ -311,6 +311,9 @@ void FirstVersions::plan() {
     const int ours = place(slot);
     if (const int turn = 1 << slot % wire::feed_turns; slot >= present && slot > last - wire::feed_turns)
       needs_.turns = keeps_turn(slot, ours) ? needs_.turns | turn : needs_.turns & ~turn;
+    // It will close whatever becomes of our place, and must not do so for lack of asking.
+    const bool is_read = known != slots_.end() && known->second.readings;
+    if (is_read && feeds_.has_asked_for(slot)) needs_.slots.push_back(slot);
     if (duty(slot, ours) == Duty::none) continue;
     const Instant start = start_time(slot, ours);
     const bool due = member_.now() >= start;
@@ -320,7 +323,6 @@ void FirstVersions::plan() {
     // too.
     const bool starts_late = governor_.is_strained() && member_.now() > intake_.latest_close(slot);
     const bool admitted = due && can_finish(slot, (starts_late ? 3 : 2) * typical_solve_);
-    const bool is_read = known != slots_.end() && known->second.readings;
     const bool reads = admitted && (is_read || !has_backlog(duty(slot, ours)));
     if ((ours < holders || reads) && !intake_.is_past_resending(slot)) {
       if (!may_ask_for(slot)) continue;
