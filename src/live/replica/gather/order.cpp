@@ -33,7 +33,7 @@ bool Order::revise(const Needs& needs, Window window, wire::Pressure pressure, D
   }
   if (!differs) next.number = wanted_.number;
   const wire::FeedWanted before = std::exchange(wanted_, std::move(next));
-  return differs || batch_gap != before.batch_gap || (before.unhurried & ~needs.unhurried) != 0;
+  return differs || batch_gap != before.batch_gap || (before.unhurried & ~needs.unhurried & needs.turns) != 0;
 }
 
 bool Order::covers(Slot slot, std::uint32_t number) const {

@@ -304,6 +304,7 @@ void FirstVersions::plan() {
   const Slot first = std::max(member_.slot_at(-settings_.deadline) + 1, intake_.first_slot());
   const Slot present = member_.slot_at(0s);
   needs_.slots.clear();
+  needs_.shed = member_.given_up().shed();
   for (Slot slot = first; slot <= last; ++slot) {
     const auto known = slots_.find(slot);
     if (member_.voter().is_proposed({slot, 1}) || (known == slots_.end() && intake_.is_past_resending(slot)))
@@ -326,7 +327,8 @@ void FirstVersions::plan() {
     const bool reads = admitted && (is_read || !has_backlog(duty(slot, ours)));
     if ((ours < holders || reads) && !intake_.is_past_resending(slot)) {
       if (!may_ask_for(slot)) continue;
-      needs_.slots.push_back(slot);
+      // One that is shed is given up only as its time nears.
+      if (!needs_.shed.includes(slot)) needs_.slots.push_back(slot);
       if (ours != 1 || (!may_defer_reading(slot) && slot > member_.slot_at(-settings_.wait)))
         hurried_until_[slot % wire::feed_turns] = steady + hurry_linger;
     }
@@ -341,7 +343,6 @@ void FirstVersions::plan() {
   needs_.unhurried = 0;
   for (int turn = 0; turn < wire::feed_turns; ++turn)
     needs_.unhurried |= (hurried_until_[turn] <= steady) << turn & needs_.turns;
-  needs_.shed = member_.given_up().shed();
   const Duration resend_span = wire::resend_span(settings_.wait, settings_.hop, settings_.deadline);
   feeds_.ask_for(needs_, {member_.slot_at(-resend_span - clocks_apart), present, last}, member_.pressure());
   advance();
