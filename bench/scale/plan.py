@@ -65,10 +65,11 @@ class Plan:
         self.tiers = [
             Tier("clock", 1, 2, 0, 0, 0),  # A busy machine's answers wait one way, which puts clocks off.
             self._tier("store", stores, Load(4000, 0.24 * stations / stores), 3, least=stores),
-            self._tier("estimator", 5 * self.cells, Load(12_000, 0.068 * halo * stations / self.cells), 8,
-                       least=max(5, math.ceil(5 * self.cells / 2))),
+            # One to a machine: two fill its link, and a slow machine then holds up two cells.
+            self._tier("estimator", 5 * self.cells, Load(12_000, 0.08 * halo * stations / self.cells),
+                       8 if self.cells == 1 else 4, least=5 * self.cells),
             self._tier("concentrator", concentrators,
-                       Load(per_concentrator * station.packets_s + 3000, 0.48 * halo * per_concentrator), 4,
+                       Load(per_concentrator * station.packets_s + 3000, 0.6 * halo * per_concentrator), 3,
                        least=3),
             self._gateways(wide_mbit + narrow_mbit),
             self._tier("subscribers", size.subscribers,
