@@ -37,7 +37,8 @@ constexpr std::size_t feed_configurations_kept = 4;
 
 // Estimator to concentrator, when the link comes up and on every change. Until then it gets no frames. It is
 // repeated about every 160 ms while the estimator hears the concentrator, which so learns when it is cut off.
-// A slot that is wanted once its time has come stays so, and no frame of it is sent twice unless it is recalled.
+// A slot that is wanted once its time has come stays so, and no frame of it is sent twice unless it is
+// recalled.
 struct FeedWanted {
   static constexpr std::uint8_t kind = 0x30;
   // Bit i of the low five: the slots with slot % feed_turns == i. The high three are a Shed, whose slots

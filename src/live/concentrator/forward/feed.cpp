@@ -138,8 +138,7 @@ void Feed::begin_run(Instant now, RecentSlot& recent, bool on_time) {
   if (rate_.time_of(slot) < now - resend_span_) {
     if (pressure_ != wire::Pressure::calm) return;
     for (auto& [estimator, replica] : replicas_) {
-      if (replica.takes(slot))
-        owe(replica.late, recent, recent.records.size());
+      if (replica.takes(slot)) owe(replica.late, recent, recent.records.size());
     }
     return;
   }

@@ -115,7 +115,8 @@ void Feeds::ask_for(const Order::Needs& needs, Order::Window window, wire::Press
 
 Duration Feeds::silence_max(const Feed& feed) const {
   if (feed.is_quiet()) return 2 * wire::quiet_feed_heartbeat;
-  return order_.wanted().pressure == wire::Pressure::calm ? calm_silence_max : agreement::strained_silence_max;
+  return order_.wanted().pressure == wire::Pressure::calm ? calm_silence_max
+                                                          : agreement::strained_silence_max;
 }
 
 void Feeds::measure_lag() {
@@ -223,8 +224,9 @@ int Feeds::count_heard() const {
 }
 
 bool Feeds::have_finished(Slot slot) const {
-  return std::ranges::all_of(
-      feeds_, [&](const auto& entry) { return entry.second.is_complete(slot, order_) || is_silent(entry.second); });
+  return std::ranges::all_of(feeds_, [&](const auto& entry) {
+    return entry.second.is_complete(slot, order_) || is_silent(entry.second);
+  });
 }
 
 int Feeds::count_unfinished(Slot slot, NodeId except) const {
@@ -247,8 +249,9 @@ bool Feeds::grant_grace(Slot slot, NodeId except) {
 
 bool Feeds::is_thin(Slot slot, const SlotReadings& readings) const {
   if (readings.stations_absent() == 0) return false;
-  const auto unfinished = std::ranges::count_if(
-      feeds_, [&](const auto& entry) { return !entry.second.is_complete(slot, order_) && !is_gone(entry.second); });
+  const auto unfinished = std::ranges::count_if(feeds_, [&](const auto& entry) {
+    return !entry.second.is_complete(slot, order_) && !is_gone(entry.second);
+  });
   if (unfinished == 0) return false;
   const grid::Model& model = readings.model();
   // What has been said of each station. A path that has finished without its frame shows that it is late,

@@ -29,8 +29,8 @@ class Feeds {
   Feed* find(NodeId concentrator);
   void ask_for(const Order::Needs& needs, Order::Window window, wire::Pressure pressure);
   [[nodiscard]] bool has_asked_for(Slot slot) const { return order_.wanted().wants(slot); }
-  // Whether a slot of its turn has been lately. A concentrator that hasn't yet heard otherwise counts what it sends as delivered, so
-  // that must be kept in case the turn comes back.
+  // Whether a slot of its turn has been lately. A concentrator that hasn't yet heard otherwise counts what it
+  // sends as delivered, so that must be kept in case the turn comes back.
   [[nodiscard]] bool is_wanted(Slot slot) const;
 
   // Zero after a cut, until they are back and have settled.

@@ -159,9 +159,7 @@ OpenSlot* Intake::slot_for_frame(Slot slot) {
   if (const auto found = slots_.find(slot); found != slots_.end()) return &found->second;
   const bool current =
       slot >= first_slot() && slot <= site_->settings.rate.nearest(member_.now() + wire::feed_early_max);
-  return current && !is_settled(slot) && feeds_.is_wanted(slot)
-             ? &open(slot)
-             : nullptr;
+  return current && !is_settled(slot) && feeds_.is_wanted(slot) ? &open(slot) : nullptr;
 }
 
 // Frames past their deadline can only make late corrections, so they are the first work to be shed. The
@@ -184,7 +182,10 @@ node::Metric& Intake::cause_of(Slot slot, const OpenSlot* open) const {
   if (!open) return bytes_.unneeded;
   if (slot <= member_.slot_at(-site_->settings.deadline)) return bytes_.late;
   const int place = member_.line().place(slot);
-  return place == 0 ? bytes_.proposer : place == 1 ? bytes_.twin : open->readings ? bytes_.stand_in : bytes_.unneeded;
+  return place == 0       ? bytes_.proposer
+         : place == 1     ? bytes_.twin
+         : open->readings ? bytes_.stand_in
+                          : bytes_.unneeded;
 }
 
 bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch, std::size_t link_bytes) {

@@ -20,13 +20,13 @@ constexpr Duration wanting_lead = 120ms;
 constexpr Duration clocks_apart = 100ms;
 constexpr Duration hurry_linger = 500ms;
 // Of all slots: those that a replica may ask for in vain after their time, while it hears one ahead.
-// With five replicas that adds an eighth to the holders' bytes. Its savings cover the slots that are under way
-// when two fail, at any rate of frames.
+// With five replicas that adds an eighth to the holders' bytes. Its savings cover the slots that are under
+// way when two fail, at any rate of frames.
 constexpr double needless_share = 0.05;
 constexpr double needless_least = 1;  // A second.
 constexpr Duration needless_savings = 5s;
-// While concentrators are behind, those ahead are most likely waiting for them. A stand-in's copy may then win,
-// but only by delaying theirs and the next slots'. So it counts as this many.
+// While concentrators are behind, those ahead are most likely waiting for them. A stand-in's copy may then
+// win, but only by delaying theirs and the next slots'. So it counts as this many.
 constexpr double cost_on_slow_links = 6;
 // Between two places of the timetable: time for a value to be made and to come, at the least.
 constexpr Duration timetable_step = 30ms;

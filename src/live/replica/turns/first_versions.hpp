@@ -29,8 +29,9 @@ namespace meridian::estimator {
 // Invariant: lateness adds few bytes. A slot's frames go to its two holders, to a replica that wins it or has
 // nobody ahead who is heard, and otherwise only within a small allowance.
 //
-// That allowance is one exception to the first invariant, and overload is the other. While most replicas are strained each keeps to its own turns, and if that isn't
-// enough they give up the same share of the timestamps (governor.hpp).
+// That allowance is one exception to the first invariant, and overload is the other. While most replicas are
+// strained each keeps to its own turns, and if that isn't enough they give up the same share of the
+// timestamps (governor.hpp).
 class FirstVersions {
  public:
   FirstVersions(node::Host& host, const site::Settings& settings, agreement::Member& member, Feeds& feeds,
