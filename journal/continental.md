@@ -345,3 +345,7 @@ Of the slowest 1%, 12 were last for a subscriber, 3 for the frames and 3 for the
 The seeded world now shows the collapse, and [asking by the slot](asking-by-slot.md) cures it there.
 
 **The question for 30,000 buses** (92 machines, the plan that collapsed): does the storm with a machine of each role down now skip nothing, and do the counts by cause show the same waste in the old program as the seeded world did? One machine has no tunnels, no stolen cores and too few cores for 74 of nodes.
+
+The bytes were cured, and the skips fell from 2,280 to 709. But three of the 15 estimators' machines lost over half of their cores to their hosts. Two of those had replicas of the same two cells, whose other three machines took in up to 419 Mbit/s and decided after 110 ms on average. The other machines' cells took 46 to 62.
+
+**The question for 30,000 buses on narrower machines** (113 machines, and no more cores): with a machine of four cores for each estimator, and four concentrators on three cores, does the storm skip nothing? That is the plan for 82,000 buses, at a third of its cost.

@@ -224,7 +224,7 @@ class Machine:
         sleep_until(run["from"])
         load = meter.measure([one.pid for one in self.running.values()], self.plan["hosts"][self.index],
                              run["seconds"] / (3 if fails else 1))
-        counted = {} if fails else self.counters() - before
+        counted = Counter[str]() if fails else self.counters() - before
         load["counted_s"] = {name: count / 1000 / (run["seconds"] + 1) for name, count in counted.items()}
         if fails:
             self.signal_all(signal.SIGSTOP if run["lose_zone"] else signal.SIGKILL)

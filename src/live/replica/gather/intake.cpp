@@ -202,7 +202,8 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch, std:
     feed.charge(count, member_.watch().steady());
     if (is_plausible(slot)) feeds_.count_frames(slot, count);
     OpenSlot* open = slot_for_frame(slot);
-    cause_of(slot, open) += static_cast<double>(records.size() * link_bytes / batch.records.size());
+    cause_of(slot, open) +=
+        static_cast<double>(records.size() * link_bytes) / static_cast<double>(batch.records.size());
     if (open && open->count_records(via, count) > feed.records_per_slot_max()) {
       frames_surplus_ += count;
       continue;
