@@ -94,6 +94,7 @@ Each entry is about one design decision. It gives the problem, the options that 
 - [A site that is short of processor time](overload.md)
 - [Overload at the replicas](overload-at-the-replicas.md)
 - [Recovering without overload](recovery.md)
+- [Asking by the slot](asking-by-slot.md)
 
 ## Stores and the archive
 
@@ -126,6 +127,7 @@ Each entry is about one design decision. It gives the problem, the options that 
 - [An hour of the archive into pandas](data-frames.md)
 - [The console and the HTTP port](console.md)
 - [Plots and substations in the console](console-plots.md)
+- [Scan states and solved cases](scan-states.md)
 
 ## Events and alarms
 
