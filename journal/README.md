@@ -166,6 +166,7 @@ Each entry is about one design decision. It gives the problem, the options that 
 - [A cell owns its data plane](groups.md)
 - [Gateways by group](gateways-by-group.md)
 - [Stripes](stripes.md)
+- [Estimates as differences, and what a subscriber costs](differences.md)
 - [Continental size](continental.md)
 
 ## Tests and benchmarks

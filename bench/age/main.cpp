@@ -104,6 +104,8 @@ void define_options(CLI::App& app, Options& options) {
   app.add_option("--taking-everything", options.audience.taking_everything, "The rest filter")
       ->capture_default_str();
   app.add_flag("--full-feed", options.full_feed, "Every subscriber takes everything");
+  app.add_option("--differences", options.audience.differences,
+                 "true or false, in place of the library's choice");
   app.add_option("--subscriber-threads", options.audience.threads)->check(CLI::Range(1, 256));
   own(app.add_option("--station-threads", options.trial.fleet.threads)->check(CLI::Range(1, 256)));
   own(app.add_flag("--share-packets", options.trial.fleet.share_packets, "Stations share packets"));

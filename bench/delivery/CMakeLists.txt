@@ -1,3 +1,7 @@
 add_executable(format_bench format_bench.cpp)
 target_include_directories(format_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(format_bench PRIVATE meridian_estimation meridian_simulation meridian_wire)
+
+add_executable(subscriber_bench subscriber_bench.cpp)
+target_include_directories(subscriber_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(subscriber_bench PRIVATE meridian_rig meridian_gateway)

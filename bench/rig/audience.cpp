@@ -169,7 +169,8 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
   for (int number = options.part - 1; number < options.subscribers; number += options.parts) {
     ++subscribers_;
     client::Options subscription{.hold_two_gateways = options.two_gateways,
-                                 .first_gateway = site->find_node(gateways[number % gateways.size()])->name};
+                                 .first_gateway = site->find_node(gateways[number % gateways.size()])->name,
+                                 .differences = options.differences};
     if (number >= std::max(options.taking_everything, 1)) {
       choose_filter(*site->models.front().model, Dice(site->settings.seed)(number), options.few_buses,
                     subscription);

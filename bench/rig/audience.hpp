@@ -10,7 +10,8 @@ struct AudienceOptions {
   int taking_everything = 20;
   bool few_buses = false;  // The rest each take a handful, as protection tools do.
   bool two_gateways = false;
-  int threads = 0;  // 0: chosen from the subscribers and cores.
+  std::optional<bool> differences;  // As in client::Options.
+  int threads = 0;                  // 0: chosen from the subscribers and cores.
   // Of an audience on several machines, this one has every Nth subscriber, from the Ith.
   int part = 1, parts = 1;
   int judges = 1;  // So many of the first parts take turns with the timestamps.

@@ -152,6 +152,8 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_option("--taking-everything", options.audience.taking_everything, "The rest filter")
       ->capture_default_str();
+  app.add_option("--differences", options.audience.differences,
+                 "true or false, in place of the library's choice");
   app.add_flag("--two-gateways", options.audience.two_gateways, "Each takes every record from two");
   app.add_option("--threads", options.audience.threads)->check(CLI::Range(1, 256));
   cli::add_world_options(app, options.world);

@@ -67,6 +67,7 @@ class Feed:
         self.is_striped = any(one.cells and first_gateway in (None, one.name) for one in site.gateways)
         self.stripe_by_cell: dict[int, int] = {}
         self.heeded_until: dict[int, float] = {}  # For stripes whose cells a gateway has lately named.
+        self.shedding_stripes: set[int] = set()  # Since the stripes last steered.
         self.polled = 0.0  # Silence counts only up to the last look at the sockets.
         # A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
         self.was_served = False

@@ -114,7 +114,7 @@ class Stripe:
         self._patience = Patience()
         self._due: int | None = None  # The first slot that lacks one of its cells, when it last looked.
         self._sender: tuple[Source, int] | None = None  # The last to bring an estimate that this needed.
-        self._last_read = 0.0
+        self._last_read = self._warned_at = 0.0
         self._overdue = False
         self._before_search: list[Link | None] = []  # Until the next news.
         self._grace = Grace(self._interval_s)
@@ -338,7 +338,10 @@ class Stripe:
                 slot, until_slot = read.take("<qq")
                 self._feed.was_served = True
                 self._note_reading(until_slot - 1)
-                self._merger.add(wire.Skip(slot, until_slot, read.text(), read.text(), cell))
+                by, reason = read.text(), read.text()
+                if reason in wire.SHEDDING_REASONS and source is self._active:
+                    self._feed.shedding_stripes.add(self._id)
+                self._merger.add(wire.Skip(slot, until_slot, by, reason, cell))
             case Kind.MISSED_VERSIONS:
                 (cell,), source.named_missed = read.take("<H"), True
                 for _ in range(read.count()):
@@ -382,6 +385,15 @@ class Stripe:
         is_awaited = any(one.changes_known is None for one in self._linked())
         has_waited = time.monotonic() - self._first_refused > SECOND_OPINION_WAIT_S
         return self._refusals >= REFUSALS_TO_END and (has_waited or not is_awaited)
+
+    def warn_of_crowding(self) -> None:
+        """Another stripe is being shed, and would otherwise yield all its room to this one."""
+        if self._id == ALL_CELLS or time.monotonic() - self._warned_at < wire.CROWDED_INTERVAL_S:
+            return
+        self._warned_at = time.monotonic()
+        for source in self._sources:
+            if source.link and source.subscribed:
+                source.link.send(bytes([Kind.CROWDED]))
 
     def _on_offer(self, source: Source, protocol: int) -> None:
         if protocol < wire.STRIPES_PROTOCOL and self._id != ALL_CELLS:

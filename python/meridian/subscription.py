@@ -170,4 +170,8 @@ class Subscription:
             for stripe in self._stripes.values():
                 stripe.renew_a_standby()
         self._look_into_the_bundle(steady)
+        for number, stripe in self._stripes.items():
+            if self._feed.shedding_stripes - {number}:
+                stripe.warn_of_crowding()
+        self._feed.shedding_stripes.clear()
         return min(stripe.steer(self._may_start(number)) for number, stripe in self._stripes.items())

@@ -18,6 +18,8 @@ from .site import Gateway
 
 PROTOCOL = 1
 STRIPES_PROTOCOL = 3
+SHEDDING_REASONS = ("the subscriber's link is too narrow", "the subscriber read too slowly")
+CROWDED_INTERVAL_S = 1.0
 ALL_CELLS, NO_CELL = 0, 0xFFFF  # In place of a stripe, which goes by the lowest cell of its group.
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 SUBJECTS = ("station", "channel", "zero injection", "branch", "breaker", "concentrator")
@@ -58,6 +60,7 @@ class Kind(enum.IntEnum):
     WANT_ON_TERMS = 0x9F
     TIME_UNPROVEN = 0xEE
     WANTED_CELLS = 0xF1
+    CROWDED = 0xF3
 
 
 class Refused(Exception):
@@ -119,7 +122,7 @@ def want(wanted: Filter, corrections: bool, resuming: bool, stripe: int = ALL_CE
     fields = _filter(wanted, corrections) + _list("H", wanted.cells) + bytes([resuming])
     if stripe == ALL_CELLS:
         return bytes([Kind.WANT]) + fields
-    return bytes([Kind.WANT_ON_TERMS]) + fields + struct.pack("<??H", False, False, stripe)
+    return bytes([Kind.WANT_ON_TERMS]) + fields + struct.pack("<??H?", False, False, stripe, False)
 
 
 def start(from_slot: int, places: Sequence[tuple[int, int, Sequence[int]]]) -> bytes:

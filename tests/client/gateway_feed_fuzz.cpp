@@ -28,7 +28,12 @@ std::vector<Bytes> sound_messages(Slot slot) {
                            .encode({.slot = slot}, {{{}, first.buses.at(1)}, {{}}}, team,
                                    [&] { return wire::Frequencies{first.frequencies}; });
   const wire::CellPlan cell{1, {7, 8}, {0, 1}, 2, {{1, wire::layout_of(model, 1)->front()}}};
+  const wire::CompactRecord compact(record);
+  Bytes unchanged(compact.head.begin(), compact.head.end());
+  unchanged.resize(unchanged.size() + 3);  // The findings, the chunk and the islands.
   return {encode(wire::Offer{}),
+          encode(wire::Offer{wire::Offer::with_terms}),
+          encode(wire::PieceAgainst{{{}, sha256(record), unchanged}, false, sha256(record)}),
           encode(wire::Plan{{}, 1, {cell}}),
           encode(wire::Plan{{}, 2, {cell, {2}}}),
           encode(wire::Names{{}, {{}}}),
@@ -75,7 +80,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   };
   meridian::testing::may_refuse([&] {
     const client::Subscription subscription(
-        loop, site, viewer_tls, {.filter = {.corrections = true}},
+        loop, site, viewer_tls, {.filter = {.corrections = true}, .differences = true},
         {on_first, on_first, [](const client::Estimate& later) { client::to_json(later); },
          [](std::uint64_t) {}});
     while (!gateway) loop.run_turn();

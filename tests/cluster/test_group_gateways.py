@@ -170,3 +170,25 @@ def test_watch_and_status_read_no_model_while_a_gateway_answers(grouped):
     assert [cell["buses"] for cell in status["cells"]] == [cells.count(1), cells.count(2)]
     assert status["late_models"] == []
     assert [cell["cell"] for cell in cluster.watch("--buses", "none").next()["cells"]] == [1, 2]
+
+
+def test_differences_give_the_same_records_while_gateways_die(grouped):
+    cluster = grouped.cluster
+    plain, coded = (cluster.watch("--differences", choice) for choice in ("false", "true"))
+
+    def estimates(watch):
+        return {one["time"]: one for one in watch.records()
+                if one["type"] == "estimate" and len(one["buses"]) == 300}
+
+    def await_more_in_common():
+        count = len(estimates(plain).keys() & estimates(coded).keys())
+        wait_for(lambda: len(estimates(plain).keys() & estimates(coded).keys()) > count + RATE, "estimates")
+
+    await_more_in_common()
+    for name in grouped.of_1 + grouped.of_2[:1]:
+        cluster.kill(name)
+        await_more_in_common()
+    expected = estimates(plain)
+    for time, record in estimates(coded).items():
+        for key in "digest", "buses", "measurements":
+            assert record[key] == expected.get(time, record)[key]

@@ -87,7 +87,7 @@ struct Client {
       } else if (kind_of(message) == wire::SkippedCells::kind) {
         skipped_cells = decode<wire::SkippedCells>(message).cells;
       } else if (kind_of(message) == wire::Preview::kind) {
-        reader.add(decode<wire::Preview>(message));
+        reader.add_preview(reader.read(decode<wire::Preview>(message)));
         ++previews;
       } else if (kind_of(message) == wire::Confirmation::kind) {
         merger.add(reader.confirm(decode<wire::Confirmation>(message)));

@@ -1,5 +1,5 @@
 // Stripes give exactly the records that one link to a gateway of the whole grid gives: in whatever order
-// their messages come, whenever each changes its gateway, and across a new cut.
+// their messages come, whenever each changes its gateway, and across a new cut. So do differences.
 
 #include <gtest/gtest.h>
 
@@ -60,8 +60,10 @@ class GroupedGateways {
     grid::ModelPtr& part = parts_[{whole->hash, cell}];
     if (!part) part = grid::make_cell_model(whole, cell);
     Team team(1);
-    estimation::State state = testing::made_up_state(*part, slot + version);
+    estimation::State state =
+        testing::drifted(*part, testing::made_up_state(*part, 1), slot % 5 == 0 ? 100 : 3, slot + version);
     state.findings = {{estimation::Subject::zero_injection, static_cast<std::int32_t>(slot % 7)}};
+    if (slot % 4 == 0) state.inner_voltages_pu.clear();
     const auto bytes = std::make_shared<const Bytes>(wire::EstimateEncoder(part).encode(
         {.slot = slot, .version = version}, state, team, [] { return wire::Frequencies{}; }));
     for (Holdings& one : all) {
@@ -97,8 +99,9 @@ class StripedClient {
     std::size_t read = 0;
   };
 
-  StripedClient(GroupedGateways& gateways, wire::Want want, CellId first_stripe)
+  StripedClient(GroupedGateways& gateways, wire::Want want, CellId first_stripe, bool differences = false)
       : gateways_(gateways),
+        differences_(differences),
         want_(std::move(want)),
         merger_({}, 250ms, want_.filter,
                 {[this](const client::Estimate& one) { firsts.push_back(client::to_json(one)); },
@@ -112,16 +115,22 @@ class StripedClient {
     read(first_stripe, 1000);  // For the plan.
   }
 
+  // As after a race that the link has lost and then won. What it had sent is still read.
+  void start_again(CellId stripe) {
+    links.at(stripe).subscriber.on_message(encode(merger_.start([stripe](CellId cell) {
+      return stripe == wire::WantOnTerms::all_cells || (cell - 1) / group_size == (stripe - 1) / group_size;
+    })));
+  }
+
   // What the former link hadn't brought is lost.
   void connect(CellId stripe, bool to_whole_grid = false) {
     Holdings& holdings = gateways_.all[to_whole_grid ? 0 : gateways_.site->grouping.group_of(stripe)];
     links.erase(stripe);
     Link& link = links.try_emplace(stripe, holdings, want_.filter.findings).first->second;
-    link.subscriber.on_message(encode(wire::WantOnTerms{want_, {.stripe = stripe}}));
-    if (stripe == wire::WantOnTerms::no_cell) return;
-    link.subscriber.on_message(encode(merger_.start([stripe](CellId cell) {
-      return stripe == wire::WantOnTerms::all_cells || (cell - 1) / group_size == (stripe - 1) / group_size;
-    })));
+    if (differences_) link.reader.keep_bases(want_.filter.corrections);
+    link.subscriber.on_message(
+        encode(wire::WantOnTerms{want_, {.stripe = stripe, .differences = differences_}}));
+    if (stripe != wire::WantOnTerms::no_cell) start_again(stripe);
   }
 
   void read(CellId stripe, std::size_t count) {
@@ -143,6 +152,7 @@ class StripedClient {
   std::map<CellId, Link> links;
   std::vector<std::string> firsts;
   std::map<std::pair<Slot, CellId>, std::string> corrected;  // The newest.
+  int coded_firsts = 0, coded_corrections = 0;
 
  private:
   void take(Link& link, const Bytes& message) {
@@ -170,8 +180,10 @@ class StripedClient {
         return merger_.add("gateway", decode<wire::CellSkip>(message).skip,
                            decode<wire::CellSkip>(message).cell);
       default:
-        ASSERT_EQ(kind_of(message), wire::Piece::kind);
-        client::Estimate part = reader.read(decode<wire::Piece>(message));
+        const bool is_coded = differences_ && kind_of(message) == wire::PieceAgainst::kind;
+        client::Estimate part = is_coded ? reader.read(decode<wire::PieceAgainst>(message))
+                                         : reader.read(decode<wire::Piece>(message));
+        if (is_coded) ++(part.mark == wire::Mark::first ? coded_firsts : coded_corrections);
         if (part.mark == wire::Mark::first)
           merger_.await_cells_from(part.slot, part.planned_model, reader.cells_under(part.planned_model));
         merger_.add(std::move(part));
@@ -179,17 +191,21 @@ class StripedClient {
   }
 
   GroupedGateways& gateways_;
+  bool differences_;
   wire::Want want_;
   client::Merger merger_;
   std::set<CellId> named_;
   bool has_plan_ = false;
 };
 
-TEST(Stripes, GiveTheRecordsOfOneLinkToTheWholeGrid) {
+class StripesTakingDifferences : public ::testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(OrNot, StripesTakingDifferences, ::testing::Bool());
+
+TEST_P(StripesTakingDifferences, GiveTheRecordsOfOneLinkToTheWholeGrid) {
   constexpr CellId cells = 9;
   constexpr Slot troubled = 12, slots = 36;
   const std::array cuts{turned_cut(cells, 0), turned_cut(cells, 1), turned_cut(cells, 4)};
-  int with_new_stripes = 0;
+  int with_new_stripes = 0, coded_firsts = 0, coded_corrections = 0;
   for (unsigned seed = 1; seed <= 100; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
@@ -203,7 +219,7 @@ TEST(Stripes, GiveTheRecordsOfOneLinkToTheWholeGrid) {
       want.filter.buses.push_back(cuts[0]->network.buses[random() % cuts[0]->network.buses.size()].number);
     }
     StripedClient whole(gateways, want, wire::WantOnTerms::all_cells);
-    StripedClient striped(gateways, want, wire::WantOnTerms::no_cell);
+    StripedClient striped(gateways, want, wire::WantOnTerms::no_cell, GetParam());
     striped.links.erase(wire::WantOnTerms::no_cell);
     const std::size_t first_stripes = striped.links.size();
 
@@ -219,6 +235,7 @@ TEST(Stripes, GiveTheRecordsOfOneLinkToTheWholeGrid) {
       std::ranges::shuffle(stripes, random);
       for (const CellId stripe : stripes) {
         if (is_troubled && random() % 6 == 0) striped.connect(stripe, random() % 2 == 0);
+        if (GetParam() && is_troubled && random() % 6 == 0) striped.start_again(stripe);
         striped.read(stripe, is_troubled ? random() % 8 : 1000);
       }
     }
@@ -226,7 +243,10 @@ TEST(Stripes, GiveTheRecordsOfOneLinkToTheWholeGrid) {
     ASSERT_EQ(striped.firsts, whole.firsts);
     ASSERT_EQ(striped.corrected, whole.corrected);
     with_new_stripes += striped.links.size() > first_stripes ? 1 : 0;
+    coded_firsts += striped.coded_firsts;
+    coded_corrections += striped.coded_corrections;
   }
+  EXPECT_EQ(coded_firsts > 5000 && coded_corrections > 100, GetParam());
   EXPECT_GT(with_new_stripes, 10);
 }
 

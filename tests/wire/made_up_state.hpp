@@ -44,4 +44,22 @@ inline void move_taps(const grid::Model& model, estimation::State& state) {
   }
 }
 
+// A moment later: all has turned and has new noise, and this share of the buses and findings is another.
+inline estimation::State drifted(const grid::Model& model, estimation::State state, unsigned percent,
+                                 std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const estimation::State other = made_up_state(model, seed);
+  for (std::size_t row = 0; row < state.buses.size(); ++row) {
+    state.buses[row].voltage_pu *= std::polar(1 + 1e-6 * static_cast<double>(random() % 9), 0.01);
+    if (random() % 100 < percent) state.buses[row] = other.buses[row];
+  }
+  std::erase_if(state.findings, [&](const auto&) { return random() % 100 < percent; });
+  for (const estimation::Finding& finding : other.findings) {
+    if (random() % 100 < percent) state.findings.push_back(finding);
+  }
+  state.inner_voltages_pu.clear();
+  move_taps(model, state);
+  return state;
+}
+
 }  // namespace meridian::testing

@@ -108,7 +108,7 @@ class Handshake {
 };
 
 void dial(Loop& loop, const Endpoint& endpoint, TlsPtr tls, Handshake::Done done) {
-  Loop& helper = loop.helper();
+  Loop& helper = loop.next_dialler();
   helper.post([&loop, &helper, endpoint, tls = std::move(tls), done = std::move(done)] {
     // Destroyed as the helper's thread ends, which is before its loop goes.
     thread_local std::list<std::unique_ptr<Handshake>> handshakes;

@@ -86,7 +86,8 @@ Loop::Loop()
 }
 
 Loop::~Loop() {
-  helper_.reset();  // It posts here.
+  helper_.reset();  // It posts here, and so do these.
+  diallers_.clear();
   doorbell_event_.reset();
   alarm_event_.reset();
   close(alarm_);
@@ -168,6 +169,13 @@ void Loop::post(std::function<void()> task) {
 Loop& Loop::helper() {
   if (!helper_) helper_ = std::make_unique<LoopThread>("dialer", Precedence::connecting);
   return helper_->loop();
+}
+
+Loop& Loop::next_dialler() {
+  if (diallers_.empty()) return helper();
+  std::unique_ptr<LoopThread>& thread = diallers_[dials_++ % diallers_.size()];
+  if (!thread) thread = std::make_unique<LoopThread>("dialer", Precedence::connecting);
+  return thread->loop();
 }
 
 void Loop::run_posted() {

@@ -105,6 +105,10 @@ class Loop {
   [[nodiscard]] event_base* base() const { return base_.get(); }
   // For TLS handshakes, which would stall this loop.
   Loop& helper();
+  // The helper, unless dials are spread: then each of so many threads in turn. A handshake takes
+  // milliseconds.
+  Loop& next_dialler();
+  void spread_dials_over(std::size_t threads) { diallers_.resize(std::max(diallers_.size(), threads)); }
   // Scratch space for reads; its content lasts until the callback returns.
   static constexpr std::size_t buffer_bytes = 256 << 10;
   Bytes cipher_buffer, plain_buffer;
@@ -134,6 +138,8 @@ class Loop {
   std::atomic<bool> stopping_ = false;
   std::exception_ptr failure_;
   std::unique_ptr<LoopThread> helper_;
+  std::vector<std::unique_ptr<LoopThread>> diallers_;  // Each is null until its first dial.
+  std::size_t dials_ = 0;
 };
 
 // A loop with a thread of its own.

@@ -10,6 +10,7 @@
 
 #include <array>
 #include <cerrno>
+#include <cstring>
 #include <system_error>
 
 #include "base/error.hpp"
@@ -115,6 +116,14 @@ Endpoint remote_end_of(int descriptor) {
 
 void Socket::hold_little_unsent() const { set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 192 << 10); }
 
+bool Socket::ends_on_this_machine() const {
+  Endpoint own{};
+  socklen_t size = sizeof own;
+  getsockname(descriptor_, reinterpret_cast<sockaddr*>(&own), &size);
+  const in_addr_t other = remote().sin_addr.s_addr;
+  return other == own.sin_addr.s_addr || ntohl(other) >> 24 == IN_LOOPBACKNET;
+}
+
 std::size_t Socket::unsent_bytes() const {
   int bytes = 0;
   ioctl(descriptor_, SIOCOUTQNSD, &bytes);
@@ -145,6 +154,22 @@ bool Socket::is_unanswered_for(Duration span) const {
   socklen_t size = sizeof info;
   getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size);
   return (info.tcpi_retransmits > 0 || info.tcpi_probes > 0) && info.tcpi_last_ack_recv * 1ms > span;
+}
+
+bool Socket::is_left_unread() const {
+  // Linux 5.4 added the other end's window at this place, and this C library's structure ends before it.
+  constexpr std::size_t window_offset = 228;
+  struct {
+    tcp_info known{};
+    std::array<std::uint8_t, window_offset + sizeof(std::uint32_t)> room{};
+  } info;
+  socklen_t size = sizeof info;
+  std::uint32_t window_bytes = 0;
+  if (getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+      size < window_offset + sizeof window_bytes)
+    return false;
+  std::memcpy(&window_bytes, reinterpret_cast<const char*>(&info) + window_offset, sizeof window_bytes);
+  return window_bytes < info.known.tcpi_snd_mss;
 }
 
 void Socket::resend_promptly() const {

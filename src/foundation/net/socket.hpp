@@ -48,6 +48,7 @@ class Socket {
   [[nodiscard]] int descriptor() const { return descriptor_; }
   [[nodiscard]] std::uint16_t local_port() const;
   [[nodiscard]] Endpoint remote() const { return remote_end_of(descriptor_); }
+  [[nodiscard]] bool ends_on_this_machine() const;  // Of a connection.
   [[nodiscard]] Socket duplicate()
       const;  // The connection or port lasts until both are closed. Throws Error.
   int release() { return std::exchange(descriptor_, -1); }
@@ -60,6 +61,8 @@ class Socket {
   [[nodiscard]] std::size_t receiving_room_bytes() const;
   // Whether the other machine is overdue with an acknowledgement, and has given none for this long.
   [[nodiscard]] bool is_unanswered_for(Duration span) const;
+  // Whether the other end has no room for a packet, because its program hasn't read what has arrived.
+  [[nodiscard]] bool is_left_unread() const;
   void resend_promptly() const;
   // Joins on the interface that faces `sender`. Left to itself the kernel takes that of the default route,
   // which is seldom the stations' network. Throws Error.

@@ -89,7 +89,7 @@ std::vector<bool> metered_branches(const grid::Model& model) {
 auto frequency_reader(grid::ModelPtr model, const wire::Summary& summary, const Estimate& joined = {}) {
   Estimate kept{wire::Delivery{summary}};
   kept.frequencies_by_part = joined.frequencies_by_part;
-  kept.part_of_bus = joined.part_of_bus;
+  kept.row_order = joined.row_order;
   return [model = std::move(model), kept = std::move(kept)](grid::BusIndex position) {
     const grid::Bus& bus = model->network.buses.at(position);
     const wire::AreaFrequency* frequency = kept.frequency_at(bus.number, bus.area);

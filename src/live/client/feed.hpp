@@ -40,8 +40,9 @@ class Feed {
   virtual void learn(const site::GatewayList& list, const site::GroupGateways& of_groups) = 0;
   virtual void learn(const wire::WantedCells& wanted) = 0;
   virtual void await_cells_from(Slot slot, const Digest& model, const std::vector<CellId>& cells) = 0;
-  virtual void note_estimate(Instant time) = 0;  // Before the merger gets it.
-  virtual void give_up_stripes() = 0;            // The gateways are of a release that has none.
+  virtual void note_estimate(Instant time) = 0;          // Before the merger gets it.
+  virtual void note_shedding(const Stripe& stripe) = 0;  // For a narrow link or a slow reader.
+  virtual void give_up_stripes() = 0;                    // The gateways are of a release that has none.
   // Whether this stripe may ask for records.
   [[nodiscard]] virtual bool may_start(CellId stripe) const = 0;
 

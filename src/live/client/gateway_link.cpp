@@ -26,6 +26,8 @@ GatewayLink::~GatewayLink() {
   local_->to_server->post(nullptr);
 }
 
+bool GatewayLink::is_on_this_machine() const { return local_ || stream_->socket().ends_on_this_machine(); }
+
 void GatewayLink::send(Bytes message) {
   if (stream_) return stream_->send(message);
   local_->to_server->post(std::make_shared<const Bytes>(std::move(message)));

@@ -18,6 +18,7 @@ class GatewayLink {
   [[nodiscard]] bool is_open() const { return local_ || stream_->is_open(); }
   // Null unless it is open and over TLS.
   [[nodiscard]] const Identity* peer() const { return stream_ && is_open() ? &stream_->peer() : nullptr; }
+  [[nodiscard]] bool is_on_this_machine() const;  // Of an open link.
   void send(Bytes message);
 
  private:

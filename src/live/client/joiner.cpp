@@ -1,5 +1,7 @@
 #include "client/joiner.hpp"
 
+#include <numeric>
+
 namespace meridian::client {
 namespace {
 
@@ -65,46 +67,37 @@ void join_frequencies(const std::vector<Estimate>& parts, Estimate& joined) {
 }  // namespace
 
 void Joiner::order_rows(const std::vector<Estimate>& parts) {
+  if (std::exchange(model_, parts.front().model) != parts.front().model) transformers_.reset();
   if (std::ranges::equal(sources_, parts, {}, {}, &Estimate::bus_positions)) return;
-  struct Row {
-    std::int32_t position, part, row;
-  };
-  std::vector<Row> all;
+  std::vector<RowOrder::Part> rows;
   sources_.clear();
-  rows_.clear();
   for (const Estimate& part : parts) {
-    for (std::int32_t row = 0; row < std::ssize(*part.bus_positions); ++row)
-      all.push_back({(*part.bus_positions)[row], static_cast<std::int32_t>(rows_.size()), row});
+    rows.push_back({*part.bus_numbers, *part.bus_positions});
     sources_.push_back(part.bus_positions);
-    rows_.emplace_back(part.bus_positions->size());
   }
-  std::ranges::stable_sort(all, {}, &Row::position);
-  std::vector<std::int32_t> numbers;
-  std::vector<std::int32_t> positions;
-  std::unordered_map<std::int32_t, std::int32_t> part_of_bus;
-  for (const auto [position, part, row] : all) {
-    part_of_bus.emplace((*parts[part].bus_numbers)[row], part);
-    rows_[part][row] = static_cast<std::int32_t>(numbers.size());
-    numbers.push_back((*parts[part].bus_numbers)[row]);
-    positions.push_back(position);
-  }
-  numbers_ = share(numbers);
-  positions_ = share(positions);
-  part_of_bus_ = std::make_shared<decltype(part_of_bus)>(std::move(part_of_bus));
+  if (order_ && order_->fits(rows)) return;
+  order_ = std::make_shared<const RowOrder>(rows);
+  transformers_.reset();
 }
 
+// The model and the buses decide which transformers a part has, if it has any.
 wire::Taps Joiner::join_taps(const std::vector<Estimate>& parts) {
-  std::vector<wire::Transformers> sources;
+  std::vector<std::size_t> counts;
+  counts.reserve(parts.size());
+  for (const Estimate& part : parts) counts.push_back(part.taps.settings.size());
   std::vector<wire::TapSetting> settings;
-  for (const Estimate& part : parts) {
-    if (!part.taps.settings.empty()) sources.push_back(part.taps.transformers);
+  settings.reserve(std::reduce(counts.begin(), counts.end()));
+  for (const Estimate& part : parts)
     settings.insert(settings.end(), part.taps.settings.begin(), part.taps.settings.end());
-  }
-  if (sources != transformer_sources_) {
+  if (!transformers_ || counts != tap_counts_) {
     std::vector<wire::Transformer> all;
-    for (const wire::Transformers& source : sources) all.insert(all.end(), source->begin(), source->end());
+    all.reserve(settings.size());
+    for (const Estimate& part : parts) {
+      if (!part.taps.settings.empty())
+        all.insert(all.end(), part.taps.transformers->begin(), part.taps.transformers->end());
+    }
     transformers_ = std::make_shared<const std::vector<wire::Transformer>>(std::move(all));
-    transformer_sources_ = std::move(sources);
+    tap_counts_ = std::move(counts);
   }
   return {transformers_, std::move(settings)};
 }
@@ -123,24 +116,31 @@ Estimate Joiner::join(std::vector<Estimate> parts, std::vector<CellOutcome> skip
   const Estimate& first = parts.front();
   Estimate joined{
       wire::Delivery{wire::Summary{first.mark, first.slot, first.version, {}, first.estimator, first.model}},
-      first.time, numbers_, positions_, std::move(skipped)};
+      first.time, Numbers(order_, &order_->numbers()), Numbers(order_, &order_->positions()),
+      std::move(skipped)};
   joined.epoch = first.epoch;
-  joined.buses.resize(numbers_->size());
+  std::vector<const wire::BusColumns*> columns;
+  std::size_t findings = 0;
+  for (const Estimate& part : parts) {
+    columns.push_back(&part.buses);
+    findings += part.findings.size();
+  }
+  joined.buses = order_->join(columns);
+  joined.findings.reserve(findings);
   Bytes digests;
-  for (std::size_t index = 0; index < parts.size(); ++index) {
-    Estimate& part = parts[index];
-    joined.buses.put(part.buses, rows_[index]);
+  for (Estimate& part : parts) {
     Writer{digests}(part.digest);
     for (std::size_t status = 0; status < part.counts.size(); ++status)
       joined.counts[status] += part.counts[status];
-    std::ranges::move(part.findings, std::back_inserter(joined.findings));
+    joined.findings.insert(joined.findings.end(), std::move_iterator(part.findings.begin()),
+                           std::move_iterator(part.findings.end()));
     std::ranges::move(part.lone_copies, std::back_inserter(joined.lone_copies));
     joined.switched.add(part.switched);
     std::ranges::move(part.cells, std::back_inserter(joined.cells));
   }
   joined.digest = parts.size() == 1 ? first.digest : sha256(digests);
   join_frequencies(parts, joined);
-  joined.part_of_bus = part_of_bus_;
+  joined.row_order = order_;
   joined.taps = join_taps(parts);
   std::ranges::sort(joined.cells, {}, &CellOutcome::cell);
   return joined;

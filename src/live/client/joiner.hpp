@@ -20,13 +20,13 @@ class Joiner {
   void order_rows(const std::vector<Estimate>& parts);
   wire::Taps join_taps(const std::vector<Estimate>& parts);
 
-  // From one timestamp to the next these seldom change.
+  // From one timestamp to the next these seldom change. Each link has its own copy of a plan, so they are
+  // known by their content too, or every race between two gateways would have them made again.
   std::vector<Numbers> sources_;
-  std::vector<std::vector<std::int32_t>> rows_;  // For each part: where its rows go.
-  Numbers numbers_, positions_;
-  decltype(Estimate::part_of_bus) part_of_bus_;
-  std::vector<wire::Transformers> transformer_sources_;
-  wire::Transformers transformers_;
+  std::shared_ptr<const RowOrder> order_;
+  Digest model_{};
+  std::vector<std::size_t> tap_counts_;  // By part.
+  wire::Transformers transformers_;      // Null once the rows or the model have changed.
 };
 
 }  // namespace meridian::client

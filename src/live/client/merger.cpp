@@ -245,7 +245,7 @@ Instant Merger::release(Instant now, const Prospects& prospects) {
     for (const CellId cell : cells) {
       if (waiting_.contains({*next_slot_, 1, cell})) continue;
       if (const auto skips = skips_due(cell); !skips.empty()) {
-        if (!is_past && now < deadline - lone_skip_lead && skips.front()->reason != narrow_link &&
+        if (!is_past && now < deadline - lone_skip_lead && !makes_way(skips.front()->reason) &&
             skips.size() < prospects.sources(*next_slot_, cell))
           return deadline - lone_skip_lead;
         skipped.push_back({.cell = cell, .by = skips.front()->by, .skip_reason = skips.front()->reason});

@@ -76,36 +76,44 @@ void PieceReader::add(wire::Names names) {
 }
 
 [[gnu::flatten]] std::vector<wire::NamedFinding> PieceReader::Known::name(
-    std::span<const estimation::Finding> findings, CellId cell) {
-  const std::vector<Name*> found = names.of(findings);
+    const wire::SectionNumbers& findings, CellId cell) {
+  const auto groups = decode<std::vector<wire::FindingGroup>>(findings.lead);
+  std::size_t count = 0;
+  for (const wire::FindingGroup& group : groups) count += group.is_for_older_readers() ? 0 : group.count;
   std::vector<wire::NamedFinding> named;
-  named.reserve(findings.size());
-  for (std::size_t i = 0; i < findings.size(); ++i) {
-    const Name& name = *found[i];
-    const estimation::Finding& finding = findings[i];
-    if (name.size == Name::unknown) throw Malformed("a finding has come without its name");
-    // A copy of a fixed length, cut short afterwards, takes no call and no branch.
-    const auto make = [&] {
-      return wire::NamedFinding{finding.subject,
-                                finding.verdict,
-                                finding.reason,
-                                name.station,
-                                {name.text.data(), name.text.size()},
-                                cell};
-    };
-    std::string& text = named.emplace_back(InPlace{make}).name;
-    if (name.size == Name::too_long) {
-      text = long_names.at(finding.subject, finding.index);
-    } else {
-      text.erase(name.size);
+  named.reserve(count);
+  const std::uint32_t* next = findings.values.data();
+  for (const wire::FindingGroup& group : groups) {
+    const std::span indices(std::exchange(next, next + group.count), group.count);
+    if (group.is_for_older_readers()) continue;
+    const std::vector<Name*> found = names.find(indices.size(), [&](std::size_t i) {
+      return wire::Names::key_of(group.subject, static_cast<std::int32_t>(indices[i]));
+    });
+    const estimation::Finding finding{group.subject, 0, group.verdict, group.reason};
+    for (std::size_t i = 0; i < indices.size(); ++i) {
+      const Name& name = *found[i];
+      if (name.size == Name::unknown) throw Malformed("a finding has come without its name");
+      // A copy of a fixed length, cut short afterwards, takes no call and no branch.
+      const auto make = [&] {
+        return wire::NamedFinding{
+            group.subject, group.verdict, group.reason, name.station, {name.text.data(), name.text.size()},
+            cell};
+      };
+      std::string& text = named.emplace_back(InPlace{make}).name;
+      if (name.size == Name::too_long) {
+        text = long_names.at(group.subject, static_cast<std::int32_t>(indices[i]));
+      } else {
+        text.erase(name.size);
+      }
+      if (group.subject == estimation::Subject::zero_injection &&
+          names_a_bus(finding) == text.starts_with('Z'))
+        text = name_at_bus(finding, text);
     }
-    if (finding.subject == estimation::Subject::zero_injection) text = name_at_bus(finding, text);
   }
   return named;
 }
 
-void PieceReader::add(wire::Preview preview) {
-  Estimate estimate = read(std::move(preview));
+void PieceReader::add_preview(Estimate estimate) {
   check_plausible(estimate.slot);
   const std::pair key{estimate.first_cell(), estimate.slot};
   std::erase_if(previews_, [&](const auto& entry) {
@@ -138,23 +146,90 @@ const std::vector<CellId>& PieceReader::cells_under(const Digest& model) const {
   return known_[index_of(model)].of_all_stripes;
 }
 
+PieceReader::Cell& PieceReader::cell_of(const wire::CompactRecord& record) {
+  Known& known = known_[index_of(record.planned_model)];
+  return known.cells[known.index_of(record.summary.cell)];
+}
+
+void PieceReader::for_each_section(const wire::CompactRecord& record, const Cell& cell,
+                                   const auto& visit) const {
+  std::size_t next = 0;
+  const auto checked = [&](std::size_t section) {
+    if (section >= record.sections.size() || section < std::exchange(next, section + 1))
+      throw Malformed("an estimate doesn't fit its plan");
+    return section;
+  };
+  if (with_findings_) visit(checked(0), wire::ListOfFindings{});
+  for (const auto& [section, layout] : cell.chunks) visit(checked(section), &layout);
+  if (record.is_extended()) visit(checked(record.island_section()), wire::PlainBytes{});
+  if (!record.has_taps()) return;
+  for (const auto& [number, layout] : cell.tap_sections) visit(checked(record.tap_section(number)), &layout);
+}
+
+void PieceReader::keep(Cell& cell, Base base) const {
+  // Few corrections are coded against the same one, so its numbers aren't worth their room.
+  if (!cell.bases.empty()) {
+    for (wire::SectionView& section : cell.bases.front().sections) section.numbers.reset();
+  }
+  cell.bases.push_front(std::move(base));
+  if (cell.bases.size() > bases_kept_) cell.bases.pop_back();
+}
+
 Estimate PieceReader::read(wire::Piece piece) {
+  Base base{piece.digest};
+  const bool is_kept = bases_kept_ > 0 && piece.mark == wire::Mark::first;
+  if (is_kept) {
+    base.record.assign(piece.record.begin(), piece.record.end());
+    piece.record = base.record;
+  }
   wire::CompactRecord record(piece.record);
+  Cell& cell = cell_of(record);
+  base.sections.resize(record.sections.size());
+  Reader bodies(record.rest);
+  for_each_section(record, cell, [&](std::size_t section, const wire::SectionForm&) {
+    base.sections[section].bytes = bodies.raw(record.sections[section].size);
+  });
+  Estimate estimate = decode_piece(std::move(piece), record, base.sections);
+  if (is_kept) keep(cell, std::move(base));
+  return estimate;
+}
+
+Estimate PieceReader::read(wire::PieceAgainst coded) {
+  wire::CompactRecord record(coded.piece.record);
+  Cell& cell = cell_of(record);
+  const auto base = std::ranges::find(cell.bases, coded.base, &Base::digest);
+  if (base == cell.bases.end()) throw Malformed("an estimate is coded against one that hasn't come");
+  base->sections.resize(std::max(base->sections.size(), record.sections.size()));
+  Base made{coded.piece.digest, {}, Sections(record.sections.size())};
+  made.record.reserve(base->record.size() + base->record.size() / 8);
+  Writer{made.record}.raw(record.head);
+  Reader codes(record.rest);
+  for_each_section(record, cell, [&](std::size_t section, const wire::SectionForm& form) {
+    made.sections[section].numbers = wire::rebuild_section(form, base->sections[section], codes,
+                                                           record.sections[section].size, made.record);
+  });
+  Reader bodies(ByteView(made.record).subspan(record.head.size()));
+  for_each_section(record, cell, [&](std::size_t section, const wire::SectionForm&) {
+    made.sections[section].bytes = bodies.raw(record.sections[section].size);
+  });
+  coded.piece.record = made.record;
+  Estimate estimate = decode_piece(std::move(coded.piece), record, made.sections);
+  if (estimate.mark == wire::Mark::first) keep(cell, std::move(made));
+  return estimate;
+}
+
+Estimate PieceReader::decode_piece(wire::Piece piece, wire::CompactRecord& record, Sections& sections) {
   wire::EstimateRecord& head = record.summary;
   Known& known = known_[index_of(record.planned_model)];
-  const Cell& cell = known.cells[known.index_of(head.cell)];
+  const Cell& cell = cell_of(record);
 
   const bool whole = with_findings_ && cell.chunks.size() == record.chunk_count &&
                      record.tap_section(cell.tap_sections.size()) >= record.sections.size();
   if (whole && sha256(piece.record) != piece.digest) throw Malformed("an estimate doesn't match its digest");
-  Reader bodies(record.rest);
-  const auto next_body = [&](std::size_t section) {
-    if (section >= record.sections.size()) throw Malformed("an estimate doesn't fit its plan");
-    const ByteView body = bodies.raw(record.sections[section].size);
-    if (!whole && wire::CompactRecord::Section::of(body) != record.sections[section])
+  for_each_section(record, cell, [&](std::size_t section, const wire::SectionForm&) {
+    if (!whole && wire::CompactRecord::Section::of(sections[section].bytes) != record.sections[section])
       throw Malformed("a section doesn't match its hash");
-    return body;
-  };
+  });
 
   Estimate estimate{wire::Delivery{wire::Summary{piece.mark,
                                                  head.slot,
@@ -180,17 +255,21 @@ Estimate PieceReader::read(wire::Piece piece) {
     return estimate;
   }
   const CellId named_cell = known.cell_count > 1 ? head.cell : 0;
-  if (with_findings_) estimate.findings = known.name(wire::decode_findings(next_body(0)), named_cell);
+  if (with_findings_)
+    estimate.findings = known.name(wire::numbers_of(wire::ListOfFindings{}, sections[0]), named_cell);
   const std::size_t own_count = cell.numbers->size();
   const std::size_t row_count = own_count + cell.far_end_positions->size();
   estimate.buses.check();
   if (estimate.buses.size() != (cell.chunks.empty() ? row_count : 0))
     throw Malformed("an estimate doesn't fit its plan");
   estimate.buses.resize(row_count);
-  for (const auto& [section, layout] : cell.chunks)
-    wire::decode_chunk(layout, head.revision, next_body(section), estimate.buses);
+  for (const auto& [section, layout] : cell.chunks) {
+    const auto& [bytes, numbers] = sections[section];
+    numbers ? wire::decode_numbers(layout, head.revision, *numbers, estimate.buses)
+            : wire::decode_chunk(layout, head.revision, bytes, estimate.buses);
+  }
   if (record.is_extended()) {
-    wire::IslandSection section = wire::decode_island_section(next_body(record.island_section()), head);
+    wire::IslandSection section = wire::decode_island_section(sections[record.island_section()].bytes, head);
     estimate.islands = std::move(section.islands);
     estimate.switched = std::move(section.switched);
     estimate.lone_copies = std::move(section.lone_copies);
@@ -198,7 +277,8 @@ Estimate PieceReader::read(wire::Piece piece) {
   if (record.has_taps() && cell.transformers) {
     estimate.taps = {cell.transformers, std::vector<wire::TapSetting>(cell.transformers->size())};
     for (const auto& [number, layout] : cell.tap_sections)
-      wire::decode_taps(layout, next_body(record.tap_section(number)), estimate.taps.settings);
+      wire::decode_taps(layout, wire::numbers_of(&layout, sections[record.tap_section(number)]),
+                        estimate.taps.settings);
   }
 
   if (known.cell_count > 1) {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <unordered_map>
 
+#include "client/row_order.hpp"
 #include "net/mailbox.hpp"
 #include "wire/subscription.hpp"
 
@@ -10,8 +10,10 @@ namespace meridian::client {
 
 // The reason of a skip that every gateway gives alike.
 inline constexpr const char* overloaded = "the estimators are overloaded";
-// And of one that makes way for the next estimate, so that nothing is gained by asking elsewhere.
+// And of those that make way for the next estimate, so that nothing is gained by asking elsewhere.
 inline constexpr const char* narrow_link = "the subscriber's link is too narrow";
+inline constexpr const char* too_slow = "the subscriber read too slowly";
+inline bool makes_way(std::string_view reason) { return reason == narrow_link || reason == too_slow; }
 
 using Numbers = std::shared_ptr<const std::vector<std::int32_t>>;
 
@@ -45,17 +47,17 @@ struct Estimate : wire::Delivery {
   bool overdue = false;    // A first record that is handed over after its deadline.
   Duration due = Duration::max();  // A first record's deadline, by net::steady_clock.
   // Of a joined record. Cells that see nothing of a split may lie on different islands, so each keeps what it
-  // measured for the buses that `islands` doesn't list. The map gives a bus number's place in the list.
+  // measured for the buses that `islands` doesn't list. The order says which part a bus is of.
   std::vector<std::vector<wire::AreaFrequency>> frequencies_by_part;
-  std::shared_ptr<const std::unordered_map<std::int32_t, std::int32_t>> part_of_bus;
+  std::shared_ptr<const RowOrder> row_order;
 
   // That of the bus's island if its area is split, or else its own cell's for its area. Null if none was
   // measured.
   [[nodiscard]] const wire::AreaFrequency* frequency_at(std::int32_t bus, std::int32_t area) const {
     const wire::AreaFrequency* joined = Summary::frequency_at(bus, area);
-    if (!part_of_bus || !part_of_bus->contains(bus) || joined != Summary::frequency_at(-1, area))
-      return joined;
-    const std::vector<wire::AreaFrequency>& own = frequencies_by_part[part_of_bus->at(bus)];
+    const std::optional<std::size_t> part = row_order ? row_order->part_of(bus) : std::nullopt;
+    if (!part || joined != Summary::frequency_at(-1, area)) return joined;
+    const std::vector<wire::AreaFrequency>& own = frequencies_by_part[*part];
     const auto found = std::ranges::find(own, area, &wire::AreaFrequency::area);
     return found != own.end() && !std::isnan(found->hz) ? &*found : joined;
   }
@@ -110,6 +112,9 @@ struct Options {
   bool for_relay = false;                      // Of one whole cell.
   Slot from_slot = 0;                          // Within the last two seconds; 0 for the next one published.
   std::function<Instant()> clock;              // In place of this machine's.
+  // Take each estimate as its differences from the one before, in under half the bytes and for more work at
+  // both ends. By default that is asked of any gateway on another machine: see journal/differences.md.
+  std::optional<bool> differences;
 };
 
 }  // namespace meridian::client

@@ -119,6 +119,15 @@ Duration Stripe::steer(Instant time, Duration steady) {
                                                     : search_tick_interval);
 }
 
+void Stripe::warn_of_crowding() {
+  const Duration steady = net::steady_clock();
+  if (id_ == Terms::all_cells || steady - warned_at_ < wire::Crowded::interval) return;
+  warned_at_ = steady;
+  for (Link& link : links_) {
+    if (link.channel && link.subscribed) link.channel->send(encode(wire::Crowded{}));
+  }
+}
+
 void Stripe::start_over() {
   for (Link& link : links_) {
     link.reports.clear();
@@ -169,15 +178,15 @@ void Stripe::on_message(Link& link, ByteView message) {
   link.last_heard = net::steady_clock();
   feed_.traffic.bytes += message.size();
   switch (kind_of(message)) {
-    case wire::Piece::kind: {
-      auto piece = decode<wire::Piece>(message);
-      (piece.mark == wire::Mark::first ? feed_.traffic.first_bytes : feed_.traffic.correction_bytes) +=
-          message.size();
-      return on_piece(link, link.reader.read(std::move(piece)), message.size());
-    }
+    case wire::Piece::kind:
+      return on_read(link, link.reader.read(decode<wire::Piece>(message)), false, message.size());
     case wire::Preview::kind:
-      feed_.traffic.first_bytes += link.preview_bytes = message.size();
-      return link.reader.add(decode<wire::Preview>(message));
+      return on_read(link, link.reader.read(decode<wire::Preview>(message)), true, message.size());
+    case wire::PieceAgainst::kind: {
+      auto coded = decode<wire::PieceAgainst>(message);
+      const bool is_preview = coded.is_preview;
+      return on_read(link, link.reader.read(std::move(coded)), is_preview, message.size());
+    }
     case wire::Confirmation::kind:
       return on_piece(link, link.reader.confirm(decode<wire::Confirmation>(message)), link.preview_bytes);
     case wire::Delivery::kind:
@@ -309,8 +318,10 @@ void Stripe::on_offer(Link& link, const wire::Offer& offer) {
   } else {
     // Many depend on a relay.
     link.is_quiet = interval_ < wire::WantOnTerms::quiet_interval && !feed_.options.for_relay;
-    link.channel->send(
-        encode(wire::WantOnTerms{want, {.previews = true, .quiet = link.is_quiet, .stripe = id_}}));
+    const bool differences = feed_.options.differences.value_or(!link.channel->is_on_this_machine());
+    if (differences) link.reader.keep_bases(want.filter.corrections);
+    link.channel->send(encode(wire::WantOnTerms{
+        want, {.previews = true, .quiet = link.is_quiet, .stripe = id_, .differences = differences}}));
   }
   feed_.advance(this);
 }
@@ -366,14 +377,22 @@ void Stripe::on_skip(Link& link, wire::CellSkip message) {
   std::ignore = checked_time_of(message.skip.slot);
   if (message.skip.until_slot > 0) note_reading(message.skip.until_slot - 1);
   // This gateway hears the estimators, and to try others would only add handshakes to their trouble.
-  const bool is_narrow = message.skip.reason == narrow_link;
+  const bool is_narrow = makes_way(message.skip.reason);
   if ((is_narrow || message.skip.reason == overloaded) && is_fresh(message.skip.slot)) note_news(link);
   if (is_narrow && &link == active_) {
     if (link.last_heard > narrow_until_) narrow_since_ = link.last_heard;
     narrow_until_ = link.last_heard + narrow_span;
+    feed_.note_shedding(*this);
   }
   feed_.merger.add(link.gateway.name, std::move(message.skip), message.cell);
   feed_.advance(this);
+}
+
+void Stripe::on_read(Link& link, Estimate estimate, bool is_preview, std::size_t bytes) {
+  (estimate.mark == wire::Mark::first ? feed_.traffic.first_bytes : feed_.traffic.correction_bytes) += bytes;
+  if (!is_preview) return on_piece(link, std::move(estimate), bytes);
+  link.preview_bytes = bytes;
+  link.reader.add_preview(std::move(estimate));
 }
 
 void Stripe::on_piece(Link& link, Estimate estimate, std::size_t bytes) {

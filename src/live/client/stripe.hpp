@@ -47,6 +47,7 @@ class Stripe {
   void on_tick(Duration steady);
   // Keeps its links, and chooses which of them send. Returns how long that can rest.
   Duration steer(Instant time, Duration steady);
+  void warn_of_crowding();
   void start_over();
   void subscribe_again();
 
@@ -100,6 +101,7 @@ class Stripe {
   void on_plan(Link& link, wire::Plan plan);
   void on_progress(Link& link, const wire::Progress& progress);
   void on_skip(Link& link, wire::CellSkip message);
+  void on_read(Link& link, Estimate estimate, bool is_preview, std::size_t bytes);
   void on_piece(Link& link, Estimate estimate, std::size_t bytes);
   void on_delivery(Link& link, wire::Delivery delivery);
   void on_estimate(Link& link, Estimate estimate, std::size_t bytes = 0);
@@ -138,7 +140,7 @@ class Stripe {
   // What a standby has; and no part of the due record has come since.
   std::optional<Duration> lacking_since_;
   std::optional<Duration> raced_until_;  // While a race lasts: how far its copies are counted.
-  Duration shared_until_{};
+  Duration shared_until_{}, warned_at_{};
   Duration narrow_since_{}, narrow_until_{};
   Duration at_home_{}, came_home_{}, home_pause_;
   Duration started_ = net::steady_clock();

@@ -112,6 +112,13 @@ class Subscription::Impl final : public Feed {
     }
   }
 
+  // Or a stripe that has fallen behind first would yield all its room to the others, and no record be whole.
+  void note_shedding(const Stripe& shedding) override {
+    for (Stripe& stripe : std::views::values(stripes_)) {
+      if (&stripe != &shedding) stripe.warn_of_crowding();
+    }
+  }
+
   void give_up_stripes() override {
     is_striped_ = false;
     stripe_by_cell_.clear();

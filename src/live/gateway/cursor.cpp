@@ -71,8 +71,9 @@ bool Cursor::send_first_records(Sink& sink, Slot until_slot) {
       next_slot_ = sequence_.oldest_slot() - 1;
     } else if (const auto& record = sequence_.first_record(next_slot_); !wants(next_slot_)) {
       continue;
-    } else if (record.estimate && !sink.admits(next_slot_, sequence_.next_slot() - 1)) {
-      send_skip(sink, next_slot_ + 1, narrow_link);
+    } else if (const char* reason =
+                   record.estimate ? sink.reason_to_shed(next_slot_, sequence_.next_slot() - 1) : nullptr) {
+      send_skip(sink, next_slot_ + 1, reason);
     } else if (!record.estimate || !sink.send(*record.estimate, wire::Mark::first)) {
       send_skip(sink, next_slot_ + 1, record.estimate ? unreadable : record.skip_reason);
     } else {

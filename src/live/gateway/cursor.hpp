@@ -14,8 +14,8 @@ class Cursor {
    public:
     virtual ~Sink() = default;
     [[nodiscard]] virtual bool has_room() const = 0;
-    // False if its first version is to be skipped, to make way for others. `newest` was released last.
-    virtual bool admits(Slot slot, Slot newest) = 0;
+    // Why its first version is to be skipped, to make way for others; or null. `newest` was released last.
+    virtual const char* reason_to_shed(Slot slot, Slot newest) = 0;
     virtual bool send(const Publication& estimate, wire::Mark mark) = 0;  // False if it can't be read.
     virtual void send_skip(CellId cell, Slot slot, Slot until_slot, const char* reason) = 0;
     // Whether a correction sent now would be in nobody's way.

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
 
 #include "base/time.hpp"
 
@@ -10,6 +11,10 @@ namespace meridian::gateway {
 // On a link that is too narrow for its feed, every estimate would come after its deadline. This finds such a
 // link out, and then admits only the timestamps that will get through in time. A link that has only stalled,
 // or is catching up, gets them all.
+//
+// The stripes of one subscription may share such a link, and a record is whole only if all their gateways
+// admit it. So every gateway ranks the timestamps alike, and admits those below its own limit. Whatever the
+// most hard-pressed one admits, the others then admit too.
 class LinkWidth {
  public:
   struct View {
@@ -21,7 +26,12 @@ class LinkWidth {
   };
 
   // For each first version, in the order of sending. All cells of a timestamp get one answer.
-  bool admits(Instant timestamp, const View& link);
+  // A stripe's have a rank.
+  bool admits(Instant timestamp, const View& link, std::optional<double> rank = {});
+  // From 0 to 1, for a feed's Nth timestamp since 1970. Those below any limit are evenly spread.
+  static double rank_of(std::int64_t number);
+  // It takes the link for narrow without waiting to fall behind. That sheds nothing unless a queue forms.
+  void suspect() { is_suspected_ = true; }
   [[nodiscard]] bool is_narrow() const { return bytes_per_second_ > 0; }
 
  private:
@@ -33,6 +43,7 @@ class LinkWidth {
 
   void look(const View& link);
   [[nodiscard]] bool would_be_in_time(Instant timestamp, const View& link) const;
+  bool admits_by_rank(Instant timestamp, const View& link, double rank);
 
   std::deque<Offer> offers_;  // From the oldest that may not have been delivered.
   std::size_t record_bytes_ = 0;
@@ -41,6 +52,9 @@ class LinkWidth {
   Duration lag_{};                     // Likewise: how far the link was behind the gateway.
   int looks_behind_ = 0;               // In a row.
   double bytes_per_second_ = 0;        // Only of a narrow link.
+  double rank_limit_ = 1;
+  Instant ranked_at_, lowered_at_;
+  bool is_suspected_ = false;
 };
 
 }  // namespace meridian::gateway

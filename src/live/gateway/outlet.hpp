@@ -53,11 +53,19 @@ class Outlet {
 
   // As in LinkWidth. Another gateway, such as a relay, gets everything: all its subscribers would lose what
   // was shed.
-  bool admits(Instant timestamp, Instant newest, Duration deadline) {
-    return !may_shed_ ||
-           width_.admits(timestamp, {host_->loop_time(), newest, deadline, sent_bytes_ + gathered_bytes_,
-                                     [this] { return host_->undelivered_bytes(peer_) + gathered_bytes_; }});
+  bool admits(Instant timestamp, Instant newest, Duration deadline, std::optional<double> rank) {
+    return !may_shed_ || width_.admits(timestamp,
+                                       {host_->loop_time(), newest, deadline, sent_bytes_ + gathered_bytes_,
+                                        [this] { return host_->undelivered_bytes(peer_) + gathered_bytes_; }},
+                                       rank);
   }
+  // Of a link that sheds. The window opens for a moment at each read, so a closed one is remembered.
+  bool has_a_slow_reader() {
+    const Instant now = host_->loop_time();
+    if (host_->is_left_unread(peer_)) left_unread_at_ = now;
+    return abs(now - left_unread_at_) < slow_reader_span;
+  }
+  void suspect_narrowness() { width_.suspect(); }
   [[nodiscard]] bool is_narrow() const { return width_.is_narrow(); }
 
   void hang_up() const {
@@ -69,6 +77,7 @@ class Outlet {
  private:
   static constexpr std::size_t gathered_bytes_max = 128
                                                     << 10;  // Past this, a write's cost is all in its bytes.
+  static constexpr Duration slow_reader_span = 5s;
 
   node::Host* host_ = nullptr;
   node::Peer peer_;
@@ -77,6 +86,7 @@ class Outlet {
   std::size_t gathered_bytes_ = 0;
   std::uint64_t sent_bytes_ = 0;
   LinkWidth width_;
+  Instant left_unread_at_;
   bool may_shed_ = false;
   bool is_gathering_ = false, is_muted_ = false;
 };

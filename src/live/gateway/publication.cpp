@@ -1,6 +1,13 @@
 #include "gateway/publication.hpp"
 
 namespace meridian::gateway {
+namespace {
+
+// Subscribers of every timestamp share one base, and those of every Nth another for each N. The limit keeps
+// the work from growing with subscribers who have each missed other timestamps.
+constexpr std::size_t bases_max = 4;
+
+}  // namespace
 
 Publication::Publication(const agreement::Decision& decision, wire::EstimateRecord record,
                          CataloguePtr catalogue, site::SitePtr site, wire::Mark mark)
@@ -17,18 +24,16 @@ Publication::Publication(const agreement::Decision& decision, wire::EstimateReco
   }
   const wire::CompactRecord compact(*bytes_);
   head_ = compact.head;
-  sections_ = compact.split();
+  for (const ByteView body : compact.split()) sections_.push_back({body});
   decoded_.resize(catalogue_->layout(cell()).size());
   compact.check_fit(catalogue_->layout(cell()), catalogue_->taps(cell()));
-  if (compact.is_extended()) islands_ = sections_[compact.island_section()];
-  for (std::size_t section = compact.tap_section(0); section < sections_.size(); ++section)
-    taps_.push_back(sections_[section]);
+  island_section_ = compact.island_section();
   if (version() == 1) read_findings();  // Most corrections go to nobody.
 }
 
 void Publication::read_findings() const {
   if (has_read_findings_ || !is_compact()) return;
-  all_findings_ = wire::decode_findings(sections_.front(), true);
+  all_findings_ = wire::decode_findings(sections_.front().bytes, true);
   names_ = catalogue_->names(cell()).note(all_findings_, catalogue_->model(), *site_);
   has_read_findings_ = true;
 }
@@ -54,7 +59,7 @@ void Publication::decode_ahead(const std::vector<bool>& chunks, const net::Loop&
   const wire::Layout& layout = catalogue_->layout(cell());
   loop.in_parallel(static_cast<int>(due.size()), [&](int task) {
     try {
-      wire::decode_chunk(layout[due[task]], record_.revision, sections_[due[task] + 1], record_.buses);
+      wire::decode_chunk(layout[due[task]], record_.revision, sections_[due[task] + 1].bytes, record_.buses);
       decoded_[due[task]] = 1;
     } catch (const Malformed&) {
       return;  // Whoever needs it meets that again.
@@ -62,8 +67,15 @@ void Publication::decode_ahead(const std::vector<bool>& chunks, const net::Loop&
   });
 }
 
+void Publication::drop_numbers() const {
+  for (wire::SectionView& section : sections_) section.numbers.reset();
+}
+
 void Publication::drop_forms() const {
   pieces_ = previews_ = deliveries_ = {};
+  against_.clear();
+  drop_numbers();
+  has_dropped_forms_ = true;
   if (!is_compact()) return;
   record_.buses = {};
   std::ranges::fill(decoded_, 0);
@@ -74,7 +86,7 @@ wire::BusColumns Publication::take(const FeedPlan::Cell& plan, std::size_t row_c
     record_.buses.resize(catalogue_->model().cells.buses_of(cell()).size());
     for (const std::uint32_t chunk : plan.chunks) {
       if (decoded_[chunk] == 0)
-        wire::decode_chunk(catalogue_->layout(cell())[chunk], record_.revision, sections_[chunk + 1],
+        wire::decode_chunk(catalogue_->layout(cell())[chunk], record_.revision, sections_[chunk + 1].bytes,
                            record_.buses);
       decoded_[chunk] = 1;
     }
@@ -94,27 +106,65 @@ const std::vector<wire::NamedFinding>& Publication::named_findings() const {
   return named_findings_;
 }
 
+void Publication::for_each_section(const FeedPlan& plan, const auto& visit) const {
+  const FeedPlan::Cell& own = plan.cells.at(cell());
+  if (plan.findings) visit(0, wire::ListOfFindings{});
+  if (own.as_chunks) {
+    for (const std::uint32_t chunk : own.chunks) visit(chunk + 1, &catalogue_->layout(cell())[chunk]);
+  }
+  if (island_section_ < sections_.size()) visit(island_section_, wire::PlainBytes{});
+  if (island_section_ + 1 >= sections_.size()) return;
+  for (const std::uint32_t number : own.tap_sections)
+    visit(island_section_ + 1 + number, &catalogue_->taps(cell()).sections[number]);
+}
+
 // The fields of wire::Piece, written one by one so that the record's parts are copied only once.
+void Publication::write_piece(const FeedPlan& plan, const auto& body_of, Bytes& out) const {
+  constexpr std::size_t plain_row_bytes = 15, other_bytes = 128;
+  std::vector<ByteView> parts{head_};
+  for_each_section(plan, [&](std::size_t section, const wire::SectionForm& form) {
+    parts.push_back(body_of(section, form));
+  });
+  std::uint32_t size = 0;
+  for (const ByteView part : parts) size += part.size();
+  const FeedPlan::Cell& own = plan.cells.at(cell());
+  const wire::BusColumns plain = take(own, own.as_chunks ? 0 : own.rows.size());
+  out.reserve(size + plain_row_bytes * plain.size() + other_bytes);
+  Writer writer(out);
+  writer(mark_, digest_, size);
+  for (const ByteView part : parts) writer.raw(part);
+  writer(plain, plain.loose_bound_pu);
+}
+
 SharedBytes Publication::piece_for(const FeedPlanPtr& plan, bool as_preview) const {
-  return share(as_preview ? previews_ : pieces_, plan,
-               [&](Bytes& bytes, Writer& writer, const FeedPlan::Cell& own) {
-                 constexpr std::size_t plain_row_bytes = 15;
-                 std::vector<ByteView> parts{head_};
-                 if (plan->findings) parts.push_back(sections_.front());
-                 if (own.as_chunks) {
-                   for (const std::uint32_t chunk : own.chunks) parts.push_back(sections_[chunk + 1]);
-                 }
-                 parts.push_back(islands_);
-                 if (!taps_.empty()) {
-                   for (const std::uint32_t number : own.tap_sections) parts.push_back(taps_[number]);
-                 }
-                 std::uint32_t size = 0;
-                 for (const ByteView part : parts) size += part.size();
-                 const wire::BusColumns plain = take(own, own.as_chunks ? 0 : own.rows.size());
-                 bytes.reserve(size + plain_row_bytes * plain.size() + 64);
-                 writer(as_preview ? wire::Preview::kind : wire::Piece::kind, mark_, digest_, size);
-                 for (const ByteView part : parts) writer.raw(part);
-                 writer(plain, plain.loose_bound_pu);
+  return share(
+      as_preview ? previews_ : pieces_, plan, [&](Bytes& bytes, Writer& writer, const FeedPlan::Cell&) {
+        writer(as_preview ? wire::Preview::kind : wire::Piece::kind);
+        write_piece(*plan, [&](std::size_t section, const auto&) { return sections_[section].bytes; }, bytes);
+      });
+}
+
+SharedBytes Publication::piece_against(const Publication& base, const FeedPlanPtr& plan,
+                                       bool as_preview) const {
+  auto against = std::ranges::find(against_, base.digest(), &Against::base);
+  if (against == against_.end()) {
+    if (against_.size() == bases_max) return nullptr;
+    against = against_.insert(against, {base.digest(), std::vector<Bytes>(sections_.size())});
+  }
+  const auto code_of = [&](std::size_t section, const wire::SectionForm& form) -> ByteView {
+    Bytes& code = against->codes[section];
+    wire::SectionView none;
+    if (code.empty())
+      code = wire::code_against(form, section < base.sections_.size() ? base.sections_[section] : none,
+                                sections_[section]);
+    return code;
+  };
+  return share(as_preview ? against->previews : against->pieces, plan,
+               [&](Bytes& bytes, Writer& writer, const FeedPlan::Cell&) {
+                 writer(wire::PieceAgainst::kind);
+                 write_piece(*plan, code_of, bytes);
+                 writer(as_preview, base.digest());
+                 if (base.has_dropped_forms_) base.drop_numbers();
                });
 }
 

@@ -2,12 +2,13 @@
 
 #include "agreement/learner.hpp"
 #include "gateway/catalogue.hpp"
+#include "wire/differences.hpp"
 
 namespace meridian::gateway {
 
 // One cell's estimate, in the forms that subscribers take. It decodes only the chunks that somebody
 // needs as plain rows, and each once. Its methods throw Malformed for one that can't be decoded.
-class Publication {
+class Publication : public std::enable_shared_from_this<Publication> {
  public:
   // `record` is the decision's, without buses, and `catalogue` that of its model. Throws Malformed.
   Publication(const agreement::Decision& decision, wire::EstimateRecord record, CataloguePtr catalogue,
@@ -37,12 +38,25 @@ class Publication {
   // These need a plan that has this cell. Subscribers who share a plan share the message.
   // A wire::Piece or a wire::Preview, if it is compact.
   [[nodiscard]] SharedBytes piece_for(const FeedPlanPtr& plan, bool as_preview = false) const;
+  // The same as a wire::PieceAgainst, where `base` is compact and of the same cell and catalogue. Each
+  // section is coded once against each base, for all plans. Null if too many bases have been asked for.
+  [[nodiscard]] SharedBytes piece_against(const Publication& base, const FeedPlanPtr& plan,
+                                          bool as_preview) const;
   [[nodiscard]] SharedBytes delivery_for(const FeedPlanPtr& plan) const;  // A wire::Delivery.
   [[nodiscard]] client::Estimate estimate_for(const FeedPlan& plan) const;
 
  private:
   using Messages = std::vector<std::pair<FeedPlanPtr, SharedBytes>>;
+  struct Against {
+    Digest base{};
+    std::vector<Bytes> codes;  // By section. Empty until somebody needs it.
+    Messages pieces, previews;
+  };
 
+  // Calls `visit` with the number and the form of each section that this plan's piece has, in turn.
+  void for_each_section(const FeedPlan& plan, const auto& visit) const;
+  void write_piece(const FeedPlan& plan, const auto& body_of, Bytes& out) const;
+  void drop_numbers() const;
   [[nodiscard]] SharedBytes share(Messages& kept, const FeedPlanPtr& plan, const auto& make) const;
   [[nodiscard]] wire::BusColumns take(const FeedPlan::Cell& plan, std::size_t row_count) const;
   void read_findings() const;
@@ -55,9 +69,8 @@ class Publication {
   site::SitePtr site_;
   wire::Mark mark_;
   ByteView head_;
-  std::vector<ByteView> sections_;
-  ByteView islands_;
-  std::vector<ByteView> taps_;
+  mutable std::vector<wire::SectionView> sections_;
+  std::size_t island_section_ = 0;  // Taps follow it. It is past the end in format 2.
   // With `tap_moved`, since a link doesn't say whether its subscriber reads tap settings.
   mutable std::vector<estimation::Finding> all_findings_;
   mutable NameSet names_;
@@ -68,6 +81,8 @@ class Publication {
   mutable std::vector<wire::NamedFinding> named_findings_;
   mutable Bytes encoded_findings_;
   mutable Messages pieces_, previews_, deliveries_;
+  mutable std::vector<Against> against_;
+  mutable bool has_dropped_forms_ = false;
 };
 
 using PublicationPtr = std::shared_ptr<const Publication>;

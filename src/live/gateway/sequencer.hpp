@@ -13,7 +13,7 @@ inline constexpr const char* unreadable = "this gateway can't read the estimate"
 inline constexpr const char* no_majority = "no majority of estimators reachable";
 using client::narrow_link;
 using client::overloaded;
-inline constexpr const char* too_slow = "the subscriber read too slowly";
+using client::too_slow;
 inline constexpr const char* too_old = "it is older than what this gateway holds";
 
 // Turns one cell's decisions, which come in any order or never, into one first record for each slot, in order

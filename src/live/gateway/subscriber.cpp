@@ -40,6 +40,7 @@ void Subscriber::on_message(ByteView message) {
     attends_until_ = decode<wire::Attend>(message).until_slot;
     return send_progress();
   }
+  if (kind == wire::Crowded::kind) return outlet_.suspect_narrowness();
   running_ = false;
   cursors_.clear();
   replaced_.clear();
@@ -57,7 +58,8 @@ void Subscriber::on_message(ByteView message) {
   const int protocol = wanted ? 2 : 1;
   if (std::exchange(protocol_, protocol) != protocol) current_.reset();
   const Terms terms = wanted ? wanted->terms : Terms{};
-  if (std::exchange(terms_, terms).stripe != terms.stripe) current_.reset();
+  if (terms.stripe != terms_.stripe || terms.differences != terms_.differences) current_.reset();
+  terms_ = terms;
   if (wanted) {
     adopt(std::move(wanted->want));
     return;
@@ -277,6 +279,34 @@ void Subscriber::send_names(Known& known, const Publication& estimate) {
       known.catalogue->names(estimate.cell()).message_for(lacked, known.catalogue->model().older_hash));
 }
 
+void Subscriber::send_marked(SharedBytes message, wire::Mark mark) {
+  // It is the first field of a delivery and of any piece.
+  if (const auto code = static_cast<std::uint8_t>(mark); (*message)[1] != code) {
+    Bytes marked = *message;
+    marked[1] = code;
+    message = std::make_shared<const Bytes>(std::move(marked));
+  }
+  outlet_.send(message);
+}
+
+// A base is only ever something that was sent on this link under this plan. So whatever is skipped, corrected
+// or asked for again, and wherever the subscriber was before, it holds the base.
+void Subscriber::send_piece(Known& known, const Publication& estimate, wire::Mark mark, bool as_preview) {
+  send_names(known, estimate);
+  // A few plain rows leave nothing to save.
+  if (!terms_.differences || (!known.plan->findings && !known.plan->cells.at(estimate.cell()).as_chunks))
+    return send_marked(estimate.piece_for(known.plan, as_preview), mark);
+  std::deque<PublicationPtr>& bases = known.bases[estimate.cell()];
+  // A correction shares most of its readings, and so of its noise, with its own first version.
+  auto base = std::ranges::find(bases, estimate.slot(), &Publication::slot);
+  if (mark == wire::Mark::first || base == bases.end()) base = bases.begin();
+  const SharedBytes coded = bases.empty() ? nullptr : estimate.piece_against(**base, known.plan, as_preview);
+  send_marked(coded ? coded : estimate.piece_for(known.plan, as_preview), mark);
+  if (mark != wire::Mark::first) return;
+  bases.push_front(estimate.shared_from_this());
+  if (bases.size() > (want_.filter.corrections ? wire::PieceAgainst::bases_kept : 1)) bases.pop_back();
+}
+
 void Subscriber::send_bus_list(const FeedPlanPtr& plan) {
   const FeedPlanPtr before = std::exchange(listed_, plan);
   if (before != plan && (!before || before->selection.numbers != plan->selection.numbers))
@@ -323,9 +353,13 @@ bool Subscriber::has_room() const {
   return outlet_.queued_bytes() < queued_bytes_max * std::max<std::size_t>(current_->cells.size(), 1);
 }
 
-bool Subscriber::admits(Slot slot, Slot newest) {
+const char* Subscriber::reason_to_shed(Slot slot, Slot newest) {
   const site::Settings& settings = holdings_.site->settings;
-  return outlet_.admits(settings.rate.time_of(slot), settings.rate.time_of(newest), settings.deadline);
+  const auto rank =
+      is_a_stripe() ? std::optional(LinkWidth::rank_of(slot / want_.filter.every)) : std::nullopt;
+  if (outlet_.admits(settings.rate.time_of(slot), settings.rate.time_of(newest), settings.deadline, rank))
+    return nullptr;
+  return outlet_.has_a_slow_reader() ? too_slow : narrow_link;
 }
 
 bool Subscriber::is_idle() const { return !outlet_.is_narrow() && outlet_.unsent_bytes() <= idle_bytes_max; }
@@ -347,16 +381,13 @@ bool Subscriber::send(const Publication& estimate, wire::Mark mark) {
     outlet_.send(wire::Confirmation{estimate.cell(), estimate.slot(), estimate.digest()});
     return true;
   }
-  const bool as_piece = protocol_ == 2 && estimate.is_compact();
   try {
-    as_piece ? send_names(known, estimate) : send_bus_list(known.plan);
-    SharedBytes message = as_piece ? estimate.piece_for(known.plan) : estimate.delivery_for(known.plan);
-    if (mark != estimate.mark()) {
-      Bytes marked = *message;
-      marked[1] = static_cast<std::uint8_t>(mark);  // The first field of either.
-      message = std::make_shared<const Bytes>(std::move(marked));
+    if (protocol_ == 2 && estimate.is_compact()) {
+      send_piece(known, estimate, mark, false);
+    } else {
+      send_bus_list(known.plan);
+      send_marked(estimate.delivery_for(known.plan), mark);
     }
-    outlet_.send(message);
     return true;
   } catch (const Malformed&) {
     return false;
@@ -381,9 +412,8 @@ void Subscriber::send_preview(const Publication& proposal) {
   std::erase_if(previewed_, [&](const auto& entry) {
     return entry.first.second == proposal.cell() && entry.first.first < cursor->second.next_slot();
   });
-  send_names(*known, proposal);
   try {
-    outlet_.send(proposal.piece_for(known->plan, true));
+    send_piece(*known, proposal, wire::Mark::first, true);
     previewed_[{proposal.slot(), proposal.cell()}] = proposal.digest();
   } catch (const Malformed&) {
     return;  // If it is decided, it is skipped as unreadable.

@@ -69,10 +69,12 @@ class Subscriber final : private Cursor::Sink {
     CataloguePtr catalogue;
     FeedPlanPtr plan;
     std::map<CellId, NameSet> names_sent;
+    // What a wire::PieceAgainst may be coded against, the newest first. The subscriber holds the same.
+    std::map<CellId, std::deque<PublicationPtr>> bases;
   };
 
   [[nodiscard]] bool has_room() const override;
-  bool admits(Slot slot, Slot newest) override;
+  const char* reason_to_shed(Slot slot, Slot newest) override;
   bool send(const Publication& estimate, wire::Mark mark) override;
   void send_skip(CellId cell, Slot slot, Slot until_slot, const char* reason) override;
   [[nodiscard]] bool is_idle() const override;
@@ -103,6 +105,9 @@ class Subscriber final : private Cursor::Sink {
                                                                   Slot until);
   void add_cursors(const FeedPlan& plan, Slot slot);
   void send_names(Known& known, const Publication& estimate);
+  // Throws Malformed.
+  void send_piece(Known& known, const Publication& estimate, wire::Mark mark, bool as_preview);
+  void send_marked(SharedBytes message, wire::Mark mark);
   void send_bus_list(const FeedPlanPtr& plan);
   bool send_news_of(CellId cell, Slot until_slot);
   bool send_oldest_first(Slot until_slot);

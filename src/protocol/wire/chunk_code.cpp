@@ -276,21 +276,6 @@ void spread(const Presence& presence, std::size_t count, std::uint32_t* numbers)
   }
 }
 
-// Gives each bus its difference from its parent, or 0 if it lacks the value.
-template <Column column>
-void spread_differences(const ChunkLayout& layout, const Presence& presence, Scratch& __restrict work) {
-  const std::size_t count = layout.rows.size();
-  const std::uint16_t* steps = layout.steps.data();
-  auto& numbers = work.numbers[column];
-  spread(presence, count, numbers.data());
-  for (std::size_t i = 0; i < count; ++i) {
-    const std::uint32_t step = column == magnitude ? steps[i]
-                               : column == angle   ? steps[i] * turns_per_unit
-                                                   : 1;
-    numbers[i] = unfold_sign(numbers[i]) * step & -std::uint32_t{has(column, work.kinds[i])};
-  }
-}
-
 // All columns in one pass, so that five chains of dependent additions overlap.
 template <int decoded>
 void add_up(const ChunkLayout& layout, Scratch& __restrict work) {
@@ -356,61 +341,151 @@ void scatter(const ChunkLayout& layout, estimation::Revision revision, const Scr
   }
 }
 
-// Of the first so many columns.
+// What comes before a chunk's codes.
+struct ChunkLead {
+  explicit ChunkLead(Reader& in) : palette(in.read<ByteView>()), orders(in.raw(column_count)) {
+    for (const std::uint8_t kind : palette) {
+      if (static_cast<BusStatus>(kind & status_bits) > BusStatus::unobservable)
+        throw Malformed("unknown bus status");
+    }
+  }
+
+  // NOLINTNEXTLINE(*-signed-char-misuse): it is a number.
+  [[nodiscard]] int order(int column) const { return static_cast<std::int8_t>(orders[column]); }
+
+  ByteView palette, orders;
+};
+
+// Leaves the kinds, and the first so many columns' numbers at their buses' places. A bus that lacks a value
+// has any number there. Returns the size of the lead.
 template <int decoded>
-void decode_buses(const ChunkLayout& layout, estimation::Revision revision, ByteView bytes,
-                  BusColumns& columns) {
-  Scratch& work = scratch_of_thread();
+std::size_t read_numbers(const ChunkLayout& layout, ByteView bytes, Scratch& work) {
   const std::size_t count = layout.rows.size();
   Reader in(bytes);
-  const auto palette = in.read<ByteView>();
-  const ByteView orders = in.raw(column_count);
-  for (const std::uint8_t kind : palette) {
-    if (static_cast<BusStatus>(kind & status_bits) > BusStatus::unobservable)
-      throw Malformed("unknown bus status");
-  }
+  const ChunkLead lead(in);
+  const std::size_t lead_size = bytes.size() - in.rest().size();
   work.reader.reset(in);
   work.reader.get_unary(std::span(work.numbers[0]).first(count));
   std::uint32_t highest_rank = 0;
   for (std::size_t i = 0; i < count; ++i) highest_rank = std::max(highest_rank, +work.numbers[0][i]);
-  if (count > 0 && highest_rank >= palette.size()) throw Malformed("a bus is of an unlisted kind");
+  if (count > 0 && highest_rank >= lead.palette.size()) throw Malformed("a bus is of an unlisted kind");
+  const std::uint8_t* palette = lead.palette.data();
 #pragma GCC unroll 4
   for (std::size_t i = 0; i < count; ++i) work.kinds[i] = palette[work.numbers[0][i]];
   const Presence voltages = find_presence<magnitude>(count, work);
   const Presence bounds = find_presence<bound>(count, work);
   const Presence loose_bounds = find_presence<loose_bound>(count, work);
   pack_scales(layout, voltages, work);
-  const std::array counts{voltages.count, voltages.count, voltages.count, bounds.count, loose_bounds.count};
+  const std::array presences{&voltages, &voltages, &voltages, &bounds, &loose_bounds};
   for (int column = 0; column < decoded; ++column) {
-    const auto numbers = std::span(work.numbers[column]).first(counts[column]);
-    const int order =
-        static_cast<std::int8_t>(orders[column]);  // NOLINT(*-signed-char-misuse): it is a number.
-    column < sigma ? work.reader.get(numbers, scaled_order(order, work))
-                   : work.reader.get(numbers, fixed_order(order));
-    work.values[column][0] = origin[column];
+    const auto numbers = std::span(work.numbers[column]).first(presences[column]->count);
+    column < sigma ? work.reader.get(numbers, scaled_order(lead.order(column), work))
+                   : work.reader.get(numbers, fixed_order(lead.order(column)));
+    spread(*presences[column], count, numbers.data());
   }
+  return lead_size;
+}
 
-  spread_differences<magnitude>(layout, voltages, work);
-  spread_differences<angle>(layout, voltages, work);
-  if constexpr (decoded == column_count) {
-    spread_differences<sigma>(layout, voltages, work);
-    spread_differences<bound>(layout, bounds, work);
-    spread_differences<loose_bound>(layout, loose_bounds, work);
-  }
+// Calls `visit` with each of the first so many columns, as a constant.
+template <int count>
+void for_columns(const auto& visit) {
+  [&]<int... column>(std::integer_sequence<int, column...>) {
+    (visit(std::integral_constant<Column, static_cast<Column>(column)>{}), ...);
+  }(std::make_integer_sequence<int, count>{});
+}
+
+// `steps_of(column, i)` is that bus's difference from its parent.
+template <int decoded>
+void finish_buses(const ChunkLayout& layout, estimation::Revision revision, const auto& steps_of,
+                  Scratch& __restrict work, BusColumns& columns) {
+  const std::size_t count = layout.rows.size();
+  const std::uint16_t* steps = layout.steps.data();
+  for_columns<decoded>([&](auto column) {
+    work.values[column][0] = origin[column];
+    for (std::size_t i = 0; i < count; ++i) {
+      const std::uint32_t step = column == magnitude ? steps[i]
+                                 : column == angle   ? steps[i] * turns_per_unit
+                                                     : 1;
+      work.numbers[column][i] = steps_of(column, i) * step & -std::uint32_t{has(column, work.kinds[i])};
+    }
+  });
   add_up<decoded>(layout, work);
   convert<decoded>(count, work);
   scatter<decoded>(layout, revision, work, columns);
 }
 
-// Findings that differ only in their index. Each index is coded as its gap from the one before.
-struct FindingGroup {
-  estimation::Subject subject{};
-  estimation::Verdict verdict{};
-  estimation::Reason reason{};
-  std::int8_t order = 0;
-  std::uint32_t count = 0;
-  MERIDIAN_FIELDS(subject, verdict, reason, order, count)
-};
+// Of the first so many columns.
+template <int decoded>
+void decode_buses(const ChunkLayout& layout, estimation::Revision revision, ByteView bytes,
+                  BusColumns& columns) {
+  Scratch& work = scratch_of_thread();
+  read_numbers<decoded>(layout, bytes, work);
+  finish_buses<decoded>(
+      layout, revision,
+      [&work](Column column, std::size_t i) { return unfold_sign(work.numbers[column][i]); }, work, columns);
+}
+
+// The reverse of spread(), which also folds the signs.
+void pack_column(const Presence& presence, std::size_t count, const std::uint32_t* __restrict values,
+                 std::uint32_t* __restrict numbers) {
+  using Eight [[gnu::vector_size(32)]] = std::uint32_t;
+  static constexpr auto table = [] {
+    std::array<std::array<std::uint32_t, 8>, 256> places{};
+    for (unsigned bits = 0; bits < places.size(); ++bits) {
+      for (unsigned bit = 0, next = 0; bit < 8; ++bit) {
+        if ((bits >> bit & 1) != 0) places[bits][next++] = bit;
+      }
+    }
+    return places;
+  }();
+  if (presence.count == 0) return;
+  for (std::size_t i = 0; i < count; ++i) numbers[i] = fold_sign(values[i]);
+  if (presence.count == count) return;
+  for (std::size_t block = 0, next = 0; block * 8 < count; ++block) {
+    Eight eight, places;  // NOLINT(*-isolate-declaration)
+    std::memcpy(&eight, numbers + block * 8, sizeof eight);
+    std::memcpy(&places, &table[presence.bits[block]], sizeof places);
+#ifdef __clang__
+    for (int lane = 0; lane < 8; ++lane) places[lane] = eight[places[lane]];
+#else
+    places = __builtin_shuffle(eight, places);
+#endif
+    std::memcpy(numbers + next, &places, sizeof places);
+    next += std::popcount(presence.bits[block]);
+  }
+}
+
+void pack_buses(const ChunkLayout& layout, const SectionNumbers& numbers, Bytes& out) {
+  Scratch& work = scratch_of_thread();
+  const std::size_t count = layout.rows.size();
+  Reader in(numbers.lead);
+  const ChunkLead lead(in);
+  if (!in.done() || lead.palette.size() > 32) throw Malformed("a chunk's kinds make no sense");
+  constexpr std::uint8_t unlisted = 0xFF;
+  std::array<std::uint8_t, 256> rank_of{};
+  rank_of.fill(unlisted);
+  for (std::size_t rank = 0; rank < lead.palette.size(); ++rank) rank_of[lead.palette[rank]] = rank;
+  const std::uint32_t* values = numbers.values.data();
+  for (std::size_t i = 0; i < count; ++i) work.kinds[i] = values[i];
+  std::uint8_t all_ranks = 0;
+  for (std::size_t i = 0; i < count; ++i) all_ranks |= work.ranks[i] = rank_of[work.kinds[i]];
+  if (all_ranks == unlisted) throw Malformed("a bus is of an unlisted kind");
+  work.writer.reset(chunk_columns * count);
+  work.writer.put_unary(std::span(work.ranks).first(count));
+  const Presence voltages = find_presence<magnitude>(count, work);
+  const Presence bounds = find_presence<bound>(count, work);
+  const Presence loose_bounds = find_presence<loose_bound>(count, work);
+  pack_scales(layout, voltages, work);
+  const std::array presences{&voltages, &voltages, &voltages, &bounds, &loose_bounds};
+  for (int column = 0; column < column_count; ++column) {
+    pack_column(*presences[column], count, values + (column + 1) * count, work.numbers[0].data());
+    const auto packed = std::span(work.numbers[0]).first(presences[column]->count);
+    column < sigma ? work.writer.put(packed, scaled_order(lead.order(column), work))
+                   : work.writer.put(packed, fixed_order(lead.order(column)));
+  }
+  Writer{out}.raw(numbers.lead);
+  work.writer.append_to(out);
+}
 
 }  // namespace
 
@@ -439,6 +514,75 @@ void decode_voltages(const ChunkLayout& layout, estimation::Revision revision, B
   with_best_instructions([&] { decode_buses<sigma>(layout, revision, bytes, columns); });
 }
 
+SectionNumbers unpack_chunk(const ChunkLayout& layout, ByteView bytes) {
+  const std::size_t count = layout.rows.size();
+  SectionNumbers numbers{{}, std::vector<std::uint32_t>(chunk_columns * count)};
+  with_best_instructions([&, count] {
+    Scratch& __restrict work = scratch_of_thread();
+    Writer{numbers.lead}.raw(bytes.first(read_numbers<column_count>(layout, bytes, work)));
+    std::uint32_t* __restrict values = std::copy_n(work.kinds.data(), count, numbers.values.data());
+    for_columns<column_count>([&](auto column) {
+      for (std::size_t i = 0; i < count; ++i) {
+        values[column * count + i] =
+            unfold_sign(work.numbers[column][i]) & -std::uint32_t{has(column, work.kinds[i])};
+      }
+    });
+  });
+  return numbers;
+}
+
+void pack_chunk(const ChunkLayout& layout, const SectionNumbers& numbers, Bytes& out) {
+  with_best_instructions([&] { pack_buses(layout, numbers, out); });
+}
+
+void decode_numbers(const ChunkLayout& layout, estimation::Revision revision, const SectionNumbers& numbers,
+                    BusColumns& columns) {
+  with_best_instructions([&, count = layout.rows.size(), values = numbers.values.data()] {
+    Scratch& work = scratch_of_thread();
+    std::copy_n(values, count, work.kinds.data());
+    finish_buses<column_count>(
+        layout, revision,
+        [count, values](Column column, std::size_t i) { return values[(column + 1) * count + i]; }, work,
+        columns);
+  });
+}
+
+SectionNumbers unpack_findings(ByteView bytes) {
+  Reader in(bytes);
+  const auto groups = in.read<std::vector<FindingGroup>>();
+  SectionNumbers numbers{{bytes.begin(), bytes.end() - std::ssize(in.rest())}};
+  with_best_instructions([&] {
+    GolombReader& reader = scratch_of_thread().reader;
+    reader.reset(in);
+    numbers.values.resize(reader.numbers_left());
+    std::span<std::uint32_t> rest = numbers.values;
+    for (const FindingGroup& group : groups) {
+      if (group.count > rest.size()) throw Malformed("findings are cut short");
+      reader.get(rest.first(group.count), fixed_order(group.order));
+      std::partial_sum(rest.begin(), rest.begin() + group.count, rest.begin());
+      rest = rest.subspan(group.count);
+    }
+    numbers.values.resize(numbers.values.size() - rest.size());
+  });
+  return numbers;
+}
+
+void pack_findings(const SectionNumbers& numbers, Bytes& out) {
+  GolombWriter& writer = scratch_of_thread().writer;
+  writer.reset(numbers.values.size());
+  std::span<const std::uint32_t> rest = numbers.values;
+  std::vector<std::uint32_t> gaps;
+  for (const FindingGroup& group : decode<std::vector<FindingGroup>>(numbers.lead)) {
+    if (group.count > rest.size()) throw Malformed("findings are cut short");
+    gaps.resize(group.count);
+    std::adjacent_difference(rest.begin(), rest.begin() + group.count, gaps.begin());
+    with_best_instructions([&] { writer.put(gaps, fixed_order(group.order)); });
+    rest = rest.subspan(group.count);
+  }
+  Writer{out}.raw(numbers.lead);
+  writer.append_to(out);
+}
+
 Bytes encode_findings(std::span<const estimation::Finding> findings) {
   std::map<std::tuple<estimation::Subject, estimation::Verdict, estimation::Reason>,
            std::vector<std::uint32_t>>
@@ -463,23 +607,15 @@ Bytes encode_findings(std::span<const estimation::Finding> findings) {
 }
 
 std::vector<estimation::Finding> decode_findings(ByteView bytes, bool for_older_readers) {
-  Reader in(bytes);
-  const auto groups = in.read<std::vector<FindingGroup>>();
-  GolombReader& reader = scratch_of_thread().reader;
-  with_best_instructions([&] { reader.reset(in); });
+  const SectionNumbers numbers = unpack_findings(bytes);
   std::vector<estimation::Finding> findings;
-  findings.reserve(reader.numbers_left());
-  std::vector<std::uint32_t> gaps;
-  for (const FindingGroup& group : groups) {
-    if (group.count > reader.numbers_left()) throw Malformed("findings are cut short");
-    gaps.resize(group.count);
-    with_best_instructions([&] { reader.get(gaps, fixed_order(group.order)); });
-    const bool is_unmetered =
-        group.subject == estimation::Subject::branch && group.reason == estimation::Reason::no_frame;
-    if ((is_unmetered || group.reason == estimation::Reason::tap_moved) && !for_older_readers) continue;
-    std::uint32_t index = 0;
-    auto next = findings.insert(findings.end(), gaps.size(), {group.subject, 0, group.verdict, group.reason});
-    for (const std::uint32_t gap : gaps) (next++)->index = static_cast<std::int32_t>(index += gap);
+  findings.reserve(numbers.values.size());
+  const std::uint32_t* indices = numbers.values.data();
+  for (const FindingGroup& group : decode<std::vector<FindingGroup>>(numbers.lead)) {
+    const std::span own(std::exchange(indices, indices + group.count), group.count);
+    if (group.is_for_older_readers() && !for_older_readers) continue;
+    auto next = findings.insert(findings.end(), own.size(), {group.subject, 0, group.verdict, group.reason});
+    for (const std::uint32_t index : own) (next++)->index = static_cast<std::int32_t>(index);
   }
   return findings;
 }

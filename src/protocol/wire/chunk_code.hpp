@@ -5,6 +5,7 @@
 
 #include "estimation/revision.hpp"
 #include "wire/bus_columns.hpp"
+#include "wire/section_numbers.hpp"
 
 namespace meridian::wire {
 
@@ -33,9 +34,37 @@ void decode_chunk(const ChunkLayout& layout, estimation::Revision revision, Byte
 void decode_voltages(const ChunkLayout& layout, estimation::Revision revision, ByteView bytes,
                      BusColumns& columns);
 
+// The numbers that a chunk codes, from which its exact bytes can be made again. Its columns are the buses'
+// kinds, and then their differences from their parents, which are 0 for a value that a bus lacks.
+// These throw Malformed.
+constexpr std::size_t chunk_columns = 6;
+SectionNumbers unpack_chunk(const ChunkLayout& layout, ByteView bytes);
+void pack_chunk(const ChunkLayout& layout, const SectionNumbers& numbers, Bytes& out);  // Appends.
+// From numbers that either of those has taken.
+void decode_numbers(const ChunkLayout& layout, estimation::Revision revision, const SectionNumbers& numbers,
+                    BusColumns& columns);
+
+// Findings that differ only in their index. Each index is coded as its gap from the one before.
+struct FindingGroup {
+  estimation::Subject subject{};
+  estimation::Verdict verdict{};
+  estimation::Reason reason{};
+  std::int8_t order = 0;
+  std::uint32_t count = 0;
+  MERIDIAN_FIELDS(subject, verdict, reason, order, count)
+
+  [[nodiscard]] bool is_for_older_readers() const {
+    return reason == estimation::Reason::tap_moved ||
+           (subject == estimation::Subject::branch && reason == estimation::Reason::no_frame);
+  }
+};
+
 // They come back sorted by subject, verdict, reason and index.
 Bytes encode_findings(std::span<const estimation::Finding> findings);
 // `tap_moved`, and a branch's `no_frame`, are only for earlier releases' readers. Throws Malformed.
 std::vector<estimation::Finding> decode_findings(ByteView bytes, bool for_older_readers = false);
+// Their lead is the list of groups, and their values are the indices. These throw Malformed too.
+SectionNumbers unpack_findings(ByteView bytes);
+void pack_findings(const SectionNumbers& numbers, Bytes& out);
 
 }  // namespace meridian::wire

@@ -43,7 +43,8 @@ struct WantOnTerms {
     bool quiet = false;
     // Of the cells that are wanted, the link carries only those in this cell's group.
     CellId stripe = all_cells;
-    MERIDIAN_FIELDS(previews, quiet, stripe)
+    bool differences = false;  // It takes a PieceAgainst too.
+    MERIDIAN_FIELDS(previews, quiet, stripe, differences)
   };
 
   Want want;
@@ -56,6 +57,13 @@ struct Attend {
   static constexpr std::uint8_t kind = 0xF0;
   Slot until_slot = 0;
   MERIDIAN_FIELDS(until_slot)
+};
+
+// From a subscriber: another stripe's gateway sheds timestamps, and this link may share that one's way.
+struct Crowded {
+  static constexpr std::uint8_t kind = 0xF3;
+  static constexpr Duration interval = 1s;  // For as long as that lasts.
+  MERIDIAN_FIELDS()
 };
 
 struct Start {
@@ -191,6 +199,18 @@ struct Preview : Piece {
   static constexpr std::uint8_t kind = 0x96;
   // One that will still be confirmed is within this many slots of its cell's newest.
   static constexpr Slot slots_max = 4;
+};
+
+// A Piece or a Preview whose sections are coded against those of an earlier one, its base, as in
+// wire/differences.hpp. The base is of the same cell, and has come on this link since their model's plan.
+struct PieceAgainst {
+  static constexpr std::uint8_t kind = 0xF2;
+  // It is the last piece or preview whose mark was `first`; or if this one has another mark, one of so many.
+  static constexpr std::size_t bases_kept = 16;
+  Piece piece;  // Its record is the head, and then a code for each section.
+  bool is_preview = false;
+  Digest base{};
+  MERIDIAN_FIELDS(piece, is_preview, base)
 };
 
 // The link's last preview of this cell and slot was decided, and is its first record.

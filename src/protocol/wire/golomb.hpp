@@ -36,25 +36,45 @@ class GolombWriter {
     }
   }
 
-  void put_unary(std::span<const std::uint8_t> numbers) {
-    Cursor unary = unary_.cursor;
-    for (const int number : numbers) unary.put(std::uint64_t{1} << number, number + 1);
-    unary_.cursor = unary;
+  void put_unary(std::span<const std::uint8_t> numbers) {  // Each below 32.
+    for (std::size_t first = 0; first < numbers.size(); first += Block::size) {
+      const std::size_t count = std::min(Block::size, numbers.size() - first);
+      Block block;  // NOLINT(*-member-init)
+      for (std::size_t i = 0; i < count; ++i) block.set(i, 1U << numbers[first + i], numbers[first + i] + 1);
+      block.put(count, unary_.cursor);
+    }
   }
 
   // `order_of(i)` is the order of numbers[i].
   void put(std::span<const std::uint32_t> numbers, const auto& order_of) {
-    Cursor unary = unary_.cursor;
-    Cursor binary = binary_.cursor;
-    for (std::size_t i = 0; i < numbers.size(); ++i) {
-      const int order = order_of(i);
-      const std::uint64_t word = numbers[i] + (std::uint64_t{1} << order);
-      const int top = 63 ^ std::countl_zero(word | 1);
-      unary.put(std::uint64_t{1} << (top - order), top - order + 1);
-      binary.put(word ^ (std::uint64_t{1} << top), top);
+    for (std::size_t first = 0; first < numbers.size(); first += Block::size) {
+      const std::size_t count = std::min(Block::size, numbers.size() - first);
+      Block unary, binary;  // NOLINT(*-member-init,*-isolate-declaration)
+      std::uint32_t all_bits = 0;
+      for (std::size_t i = 0; i < count; ++i) {
+        const std::uint32_t order = order_of(first + i);
+        all_bits |= numbers[first + i];
+        const std::uint32_t word = (numbers[first + i] & usual_bits) + (1U << order);
+        // A float's exponent finds the top bit of eight words at once. The mask keeps it from rounding up.
+        const auto as_float = static_cast<float>(static_cast<std::int32_t>(word & ~(word >> 8)));
+        const std::uint32_t top = (std::bit_cast<std::uint32_t>(as_float) >> 23) - 127;
+        unary.set(i, 1U << (top - order), top - order + 1);
+        binary.set(i, word ^ 1U << top, top);
+      }
+      if (all_bits <= usual_bits) {
+        unary.put(count, unary_.cursor);
+        binary.put(count, binary_.cursor);
+        continue;
+      }
+      for (std::size_t i = first; i < first + count; ++i) put_one(numbers[i], order_of(i));
     }
-    unary_.cursor = unary;
-    binary_.cursor = binary;
+  }
+
+  void put_one(std::uint32_t number, int order) {
+    const std::uint64_t word = number + (std::uint64_t{1} << order);
+    const int top = 63 ^ std::countl_zero(word | 1);
+    unary_.cursor.put(std::uint64_t{1} << (top - order), top - order + 1);
+    binary_.cursor.put(word ^ (std::uint64_t{1} << top), top);
   }
 
   // The first parts with their length, then the second.
@@ -66,6 +86,7 @@ class GolombWriter {
 
  private:
   struct Cursor {
+    static constexpr unsigned bits_max = 56;  // At a time.
     std::uint8_t* next = nullptr;
     std::uint64_t pending = 0;
     unsigned pending_bits = 0;
@@ -79,6 +100,42 @@ class GolombWriter {
       pending_bits %= 8;
     }
   };
+  // Each write waits for the one before, so codes are first joined in twos and fours, which nothing waits
+  // for.
+  struct Block {
+    static constexpr std::size_t size = 256;
+
+    void set(std::size_t i, std::uint32_t its_bits, std::uint32_t width) {
+      bits[i] = its_bits;
+      widths[i] = width;
+    }
+
+    void put(std::size_t count, Cursor& to) {
+      for (std::size_t i = count; i < count + 4; ++i) set(i, 0, 0);
+      const std::size_t pairs = (count + 3) / 4 * 2;
+      std::array<std::uint64_t, size / 2> joined, lengths;  // NOLINT(*-member-init,*-isolate-declaration)
+      for (std::size_t i = 0; i < pairs; ++i) {
+        std::uint64_t two = 0, sizes = 0;  // NOLINT(*-isolate-declaration)
+        std::memcpy(&two, &bits[2 * i], sizeof two);
+        std::memcpy(&sizes, &widths[2 * i], sizeof sizes);
+        joined[i] = (two & 0xFFFF'FFFF) | (two >> 32) << (sizes & 0xFFFF'FFFF);
+        lengths[i] = (sizes & 0xFFFF'FFFF) + (sizes >> 32);
+      }
+      Cursor cursor = to;
+      for (std::size_t i = 0; i < pairs; i += 2) {
+        if (lengths[i] + lengths[i + 1] <= Cursor::bits_max) [[likely]] {
+          cursor.put(joined[i] | joined[i + 1] << lengths[i], lengths[i] + lengths[i + 1]);
+        } else {
+          for (std::size_t one = 2 * i; one < 2 * i + 4; ++one) cursor.put(bits[one], widths[one]);
+        }
+      }
+      to = cursor;
+    }
+
+    std::array<std::uint32_t, size + 4> bits, widths;
+  };
+  static constexpr std::uint32_t usual_bits = (1U << 30) - 1;  // With any order, such a word fits an int.
+
   struct Part {
     Bytes bytes;
     Cursor cursor;

@@ -16,6 +16,11 @@ constexpr double tap_move_max = 8;            // Only a ratio of two voltages ne
 constexpr double flow_share_of_note = 0.02;   // No flow is known better than the default model error.
 constexpr double impedance_reach_min = 1e-9;  // Less is rounding.
 
+struct TapOrders {
+  std::int8_t of_ratios = 0, of_shifts = 0;
+  MERIDIAN_FIELDS(of_ratios, of_shifts)
+};
+
 auto tap_order(int order, const TapLayout& layout) {
   return [order, bits = layout.step_bits.data()](std::size_t i) {
     return std::clamp(order + bits[i], 0, golomb_order_max);
@@ -108,25 +113,51 @@ Bytes TapEncoder::encode(std::size_t section, const estimation::State& state) co
   return out;
 }
 
-void decode_taps(const TapLayout& layout, ByteView bytes, std::span<TapSetting> settings) {
+SectionNumbers unpack_taps(const TapLayout& layout, ByteView bytes) {
   const std::size_t count = layout.rows.size();
-  std::array<std::array<std::uint32_t, TapLayout::taps_max>, 2> columns{};
   Reader in(bytes);
   const std::array orders{in.read<std::int8_t>(), in.read<std::int8_t>()};
+  SectionNumbers numbers{{bytes[0], bytes[1]}, std::vector<std::uint32_t>(orders.size() * count)};
   thread_local GolombReader reader;
   with_best_instructions([&] {
     reader.reset(in);
-    for (std::size_t column = 0; column < columns.size(); ++column)
-      reader.get(std::span(columns[column]).first(count), tap_order(orders[column], layout));
+    for (std::size_t column = 0; column < orders.size(); ++column) {
+      const auto values = std::span(numbers.values).subspan(column * count, count);
+      reader.get(values, tap_order(orders[column], layout));
+      for (std::uint32_t& value : values) value = unfold_sign(value - (column == 0 ? 1 : 0));
+    }
   });
+  return numbers;
+}
+
+void pack_taps(const TapLayout& layout, const SectionNumbers& numbers, Bytes& out) {
+  const std::size_t count = layout.rows.size();
+  const auto orders = decode<TapOrders>(numbers.lead);
+  thread_local GolombWriter writer;
+  writer.reset(numbers.values.size());
+  std::array<std::uint32_t, TapLayout::taps_max> codes{};
+  with_best_instructions([&] {
+    for (std::size_t i = 0; i < count; ++i) codes[i] = fold_sign(numbers.values[i]) + 1;
+    writer.put(std::span(codes).first(count), tap_order(orders.of_ratios, layout));
+    for (std::size_t i = 0; i < count; ++i) codes[i] = fold_sign(numbers.values[count + i]);
+    writer.put(std::span(codes).first(count), tap_order(orders.of_shifts, layout));
+  });
+  Writer{out}.raw(numbers.lead);
+  writer.append_to(out);
+}
+
+void decode_taps(const TapLayout& layout, ByteView bytes, std::span<TapSetting> settings) {
+  decode_taps(layout, unpack_taps(layout, bytes), settings);
+}
+
+void decode_taps(const TapLayout& layout, const SectionNumbers& numbers, std::span<TapSetting> settings) {
+  constexpr std::uint32_t no_setting = unfold_sign(0U - 1);
+  const std::size_t count = layout.rows.size();
   for (std::size_t i = 0; i < count; ++i) {
-    if (layout.rows[i] < 0 || columns[0][i] == 0) continue;
+    if (layout.rows[i] < 0 || numbers.values[i] == no_setting) continue;
     const auto step = std::bit_cast<double>((std::uint64_t{1023} - layout.step_bits[i]) << 52);  // 2^-bits.
-    const auto value_of = [step](std::uint32_t number) {
-      return static_cast<std::int32_t>(unfold_sign(number)) * step;
-    };
-    settings[layout.rows[i]] = {layout.ratios[i] * (1 + value_of(columns[0][i] - 1)),
-                                layout.shifts_rad[i] + value_of(columns[1][i])};
+    const auto move = [&](std::size_t at) { return static_cast<std::int32_t>(numbers.values[at]) * step; };
+    settings[layout.rows[i]] = {layout.ratios[i] * (1 + move(i)), layout.shifts_rad[i] + move(count + i)};
   }
 }
 

@@ -6,6 +6,7 @@
 #include "estimation/state.hpp"
 #include "grid/equipment/true_tap.hpp"
 #include "grid/model.hpp"
+#include "wire/section_numbers.hpp"
 
 namespace meridian::wire {
 
@@ -65,6 +66,10 @@ struct CellTaps {
 
 // Throws Malformed.
 void decode_taps(const TapLayout& layout, ByteView bytes, std::span<TapSetting> settings);
+// Their columns are the moves of the ratios and of the shifts, in steps. These throw Malformed too.
+SectionNumbers unpack_taps(const TapLayout& layout, ByteView bytes);
+void pack_taps(const TapLayout& layout, const SectionNumbers& numbers, Bytes& out);
+void decode_taps(const TapLayout& layout, const SectionNumbers& numbers, std::span<TapSetting> settings);
 
 // Its states are those of estimation::published_state(), with inner voltages.
 class TapEncoder {

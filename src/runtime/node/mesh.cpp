@@ -141,6 +141,11 @@ std::size_t Mesh::undelivered_bytes(Peer to) const {
   return link->stream->queued_bytes() + link->stream->socket().unacknowledged_bytes();
 }
 
+bool Mesh::is_left_unread(Peer by) const {
+  const Link* link = find(by);
+  return link != nullptr && link->stream->is_open() && link->stream->socket().is_left_unread();
+}
+
 const Identity* Mesh::identity_of(Peer peer) const {
   const auto found = up_.find(peer);
   return found != up_.end() && !found->second->suspect_since ? &found->second->stream->peer() : nullptr;

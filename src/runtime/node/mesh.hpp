@@ -46,6 +46,7 @@ class Mesh {
   [[nodiscard]] std::size_t queued_bytes(Peer to) const;
   [[nodiscard]] std::size_t unsent_bytes(Peer to) const;
   [[nodiscard]] std::size_t undelivered_bytes(Peer to) const;
+  [[nodiscard]] bool is_left_unread(Peer by) const;
   void note_stations_time(StationsTime time) { clock_.note(time); }
   [[nodiscard]] bool time_has_witness() const { return clock_.has_witness(); }
   [[nodiscard]] bool time_is_proven() const { return clock_.is_proven(); }

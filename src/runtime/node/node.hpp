@@ -85,6 +85,8 @@ class Host {
   [[nodiscard]] virtual std::size_t unsent_bytes(Peer to) const { return queued_bytes(to); }
   // And with what the network holds.
   [[nodiscard]] virtual std::size_t undelivered_bytes(Peer to) const { return queued_bytes(to); }
+  // Whether they wait for the peer to read what it has, and not for the network.
+  [[nodiscard]] virtual bool is_left_unread(Peer /*by*/) const { return false; }
   virtual void disconnect(Peer peer) = 0;
   // To a station: as a sealed datagram if it has sent one, so it may be lost or overtaken. A station's own
   // datagrams come to on_message like any other message.

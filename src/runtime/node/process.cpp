@@ -93,6 +93,7 @@ class ProcessHost final : public Host {
   [[nodiscard]] std::size_t queued_bytes(Peer to) const override { return mesh_.queued_bytes(to); }
   [[nodiscard]] std::size_t unsent_bytes(Peer to) const override { return mesh_.unsent_bytes(to); }
   [[nodiscard]] std::size_t undelivered_bytes(Peer to) const override { return mesh_.undelivered_bytes(to); }
+  [[nodiscard]] bool is_left_unread(Peer by) const override { return mesh_.is_left_unread(by); }
   void note_stations_time(StationsTime time) override { mesh_.note_stations_time(time); }
   [[nodiscard]] bool time_has_witness() const override { return mesh_.time_has_witness(); }
   [[nodiscard]] bool time_is_proven() const override { return mesh_.time_is_proven(); }

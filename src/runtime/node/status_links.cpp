@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/precedence.hpp"
 #include "node/link_messages.hpp"
 #include "site/identifies.hpp"
 
@@ -11,6 +12,7 @@ namespace {
 // A node needs some times the processor time that asking it takes, and may share this machine.
 constexpr int crowding_factor = 4;
 constexpr Duration crowding_allowance_max = 30s;
+constexpr std::size_t nodes_per_dialler = 24;  // Their handshakes take it under 0.1 s.
 
 // How long this thread has been ready to run, with no processor free for it.
 Duration time_kept_waiting() {
@@ -28,6 +30,7 @@ std::string key_of(const site::NodeSpec& node) {
 
 std::vector<nlohmann::json> StatusLinks::ask(const site::Site& site, const std::vector<site::NodeSpec>& nodes,
                                              Duration patience) {
+  loop_.spread_dials_over(std::min<std::size_t>(nodes.size() / nodes_per_dialler, usable_cores()));
   revoked_serials_ = site.revoked_serials;
   // A link that left its last question open could answer that one.
   std::erase_if(links_, [&](const auto& entry) {

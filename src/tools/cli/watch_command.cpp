@@ -213,11 +213,14 @@ const Command command(
       app.add_flag("--corrections", filter.corrections,
                    "Also later versions, and estimates that missed the deadline");
       app.add_option("--gateway", arguments->options.first_gateway, "The gateway to try first");
+      app.add_option(
+          "--differences", arguments->options.differences,
+          "true takes under half the bytes, for more work. It is the default from another machine");
       app.add_flag("--two-gateways", arguments->options.hold_two_gateways,
                    "Take each record from two, using the first copy");
       app.add_option("--seconds", arguments->seconds, "Stop after this long");
       for (const char* name : {"--buses", "--signals", "--areas", "--cells", "--every", "--corrections",
-                               "--gateway", "--two-gateways"})
+                               "--gateway", "--two-gateways", "--differences"})
         app.get_option("--events")->excludes(name);
       return [arguments] { return watch(*arguments); };
     });
