@@ -1,5 +1,7 @@
 """Estimator processes that die and come back. How long that takes is checked in the seeded simulation."""
 
+from pathlib import Path
+
 from harness import Cluster, wait_for
 
 
@@ -28,3 +30,12 @@ def test_resume_names_a_mistaken_argument(idle_cluster: Cluster) -> None:
     for dead, cause in mistakes.items():
         refusal = idle_cluster.run("resume", "--dead", dead, check=False)
         assert refusal.returncode != 0 and cause in refusal.stderr
+
+
+def test_only_estimators_have_their_heaps_on_huge_pages(cluster: Cluster) -> None:
+    def tunables(name: str) -> bytes:
+        environment = Path(f"/proc/{cluster.node(name)['pid']}/environ").read_bytes()
+        return environment.partition(b"GLIBC_TUNABLES=")[2]
+
+    assert tunables("estimator-1").startswith(b"glibc.malloc.hugetlb=1")
+    assert tunables("concentrator-1") == b""

@@ -20,7 +20,8 @@ constexpr Duration time_to_stop = 3s;
 constexpr const char* hand_over_variable = "MERIDIAN_CHILDREN";
 
 // Between fork and exec only system calls are safe.
-[[noreturn]] void become_child(pid_t parent, const char* log, char* const* arguments) {
+[[noreturn]] void become_child(pid_t parent, const char* log, char* const* arguments,
+                               char* const* environment) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
   sigset_t none;
@@ -31,8 +32,23 @@ constexpr const char* hand_over_variable = "MERIDIAN_CHILDREN";
     dup2(file, STDOUT_FILENO);
     dup2(file, STDERR_FILENO);
   }
-  execv(arguments[0], arguments);
+  execve(arguments[0], arguments, environment);
   _exit(127);
+}
+
+std::vector<char*> pointers_to(std::vector<std::string>& words) {
+  std::vector<char*> pointers(words.size() + 1, nullptr);
+  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
+  return pointers;
+}
+
+std::vector<std::string> environment_with(const Children::Defaults& defaults) {
+  std::vector<std::string> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) variables.emplace_back(*variable);
+  for (const auto& [name, value] : defaults) {
+    if (std::getenv(name.c_str()) == nullptr) variables.push_back(fmt::format("{}={}", name, value));
+  }
+  return variables;
 }
 
 }  // namespace
@@ -75,15 +91,15 @@ void Children::hand_over() const {
 Children::~Children() { stop_all(); }
 
 void Children::start(const std::string& name, const std::vector<std::string>& arguments,
-                     const std::filesystem::path& log) {
+                     const std::filesystem::path& log, const Defaults& defaults) {
   std::vector<std::string> words{program_.string()};
   words.insert(words.end(), arguments.begin(), arguments.end());
-  std::vector<char*> pointers(words.size() + 1, nullptr);
-  for (std::size_t i = 0; i < words.size(); ++i) pointers[i] = words[i].data();
+  std::vector<std::string> variables = environment_with(defaults);
+  const std::vector<char*> pointers = pointers_to(words), environment = pointers_to(variables);
   const pid_t parent = getpid();
   const pid_t child = fork();
   if (child < 0) throw Error("could not start {}: {}", name, std::strerror(errno));
-  if (child == 0) become_child(parent, log.c_str(), pointers.data());
+  if (child == 0) become_child(parent, log.c_str(), pointers.data(), environment.data());
   running_[child] = name;
 }
 

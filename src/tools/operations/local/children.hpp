@@ -27,9 +27,10 @@ class Children {
   Children& operator=(const Children&) = delete;
   ~Children();
 
+  using Defaults = std::map<std::string, std::string>;  // For the variables that this process doesn't have.
   // The child's output goes to the end of `log`, or if that is empty to this process's.
   void start(const std::string& name, const std::vector<std::string>& arguments,
-             const std::filesystem::path& log = {});
+             const std::filesystem::path& log = {}, const Defaults& defaults = {});
 
   // Returns at once when a child ends or this process is told to stop.
   std::vector<Exit> wait(Duration at_most);

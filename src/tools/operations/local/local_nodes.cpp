@@ -60,8 +60,13 @@ void LocalNodes::start_new_nodes() {
 }
 
 void LocalNodes::start(const std::string& name) {
+  const site::NodeSpec* node = site_->find_node(name);
+  Children::Defaults defaults;
+  // An estimator goes through tens of megabytes for each timestamp, so its heap is put on huge pages. Only
+  // the environment can tell the C library that. See journal/the-estimators-work.md.
+  if (node != nullptr && node->role == Role::estimator) defaults["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1";
   children_.start(name, {"node", site_->folder, name},
-                  options_.log_to_files ? site_->folder / "logs" / (name + ".log") : fs::path{});
+                  options_.log_to_files ? site_->folder / "logs" / (name + ".log") : fs::path{}, defaults);
 }
 
 void LocalNodes::follow_upgrade() {
