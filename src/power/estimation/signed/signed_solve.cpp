@@ -60,7 +60,7 @@ SignedSolve::SignedSolve(const Analysis& analysis, double model_error, Team& tea
       problem_(*layout_.rows),
       flow_solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
       solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
-      undisputed_solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
+      held_solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
       neighbour_test_(layout_, team),
       residual_test_(layout_, team),
       impossible_moves_(layout_),
@@ -315,20 +315,23 @@ void SignedSolve::fit(const std::stop_token& stop) {
   if (stop.stop_requested()) return;
   for (const auto& [branch, variance] : inputs_.joins.gap_variances) weights_.loosen(branch, variance);
   weights_.fill(selection_, inputs_.values_pu, problem_);
-  solution_ = &solver_.solve(problem_);
-  publish(*solution_, state_);
+  const solver::Solution& solution = solver_.solve(problem_);
+  publish(solution, state_);
+  used_ = solution.used;
+  residuals_pu_.assign(solution.residuals_pu.begin(), solution.residuals_pu.begin() + layout_.channel_count);
+  redundancies_.assign(solution.redundancies.begin(), solution.redundancies.begin() + layout_.channel_count);
   disputed_rows_.clear();
 }
 
 const std::vector<ResidualTest::Suspect>& SignedSolve::find_suspects(int round) {
-  if (const std::vector<BranchIndex> branches = impossible_moves_.find(*solution_); !branches.empty()) {
+  const solver::Solution& solution = solver_.solution();
+  if (const std::vector<BranchIndex> branches = impossible_moves_.find(solution); !branches.empty()) {
     solver::Problem held = problem_;
-    impossible_moves_.hold(branches, *solution_, held);
-    const auto& suspects =
-        residual_test_.find(held, undisputed_solver_.solve(held), undisputed_solver_, round);
+    impossible_moves_.hold(branches, solution, held);
+    const auto& suspects = residual_test_.find(held, held_solver_.solve(held), held_solver_, round);
     if (!suspects.empty()) return suspects;
   }
-  return residual_test_.find(problem_, *solution_, solver_, round);
+  return residual_test_.find(problem_, solution, solver_, round);
 }
 
 void SignedSolve::solve_and_test(const std::stop_token& stop) {
@@ -417,7 +420,7 @@ void SignedSolve::Verdicts::apply_to(Selection& all) const {
 }
 
 bool SignedSolve::rests_on(RowIndex row) const {
-  return solution_->used[row] != 0 || (!layout_.is_channel(row) && first_solution_->used[row] != 0);
+  return used_[row] != 0 || (!layout_.is_channel(row) && first_solution_->used[row] != 0);
 }
 
 bool SignedSolve::uses(RowIndex row) const {
@@ -428,9 +431,9 @@ bool SignedSolve::uses(RowIndex row) const {
 // Left out, the row would be predicted by the others with a variance of its own over its redundancy.
 bool SignedSolve::rules_out(ChannelIndex current, Complex error_pu) const {
   const RowIndex row = SignedPart::find(whole_rows_, current);
-  const double redundancy = solution_->redundancies[row];
+  const double redundancy = redundancies_[row];
   return redundancy >= solver::redundancy_min &&
-         std::norm(error_pu - solution_->residuals_pu[row] / redundancy) * redundancy >
+         std::norm(error_pu - residuals_pu_[row] / redundancy) * redundancy >
              backing_score * problem_.variances[row];
 }
 
@@ -478,17 +481,14 @@ const SignedState& SignedSolve::undisputed(const Selection& all) {
   all.for_each_switched([&](BranchIndex branch) { compare(SignedPart::find(part_.branches, branch)); });
   if (disputed.empty()) return state_;
   if (disputed != disputed_rows_) {
-    const bool is_first = disputed_rows_.empty();
-    if (is_first) undisputed_problem_ = problem_;
+    if (disputed_rows_.empty()) undisputed_problem_ = problem_;
     for (const RowIndex row : disputed_rows_) undisputed_problem_.variances[row] = problem_.variances[row];
     for (const RowIndex row : disputed) undisputed_problem_.variances[row] = solver::absent;
     disputed_rows_ = std::move(disputed);
     // Rows only come and go, and the solver sees that for itself.
-    constexpr auto want = solver::Want::buses_only;
-    publish(is_first
-                ? undisputed_solver_.solve(undisputed_problem_, want)
-                : undisputed_solver_.solve_again(undisputed_problem_, Flags(problem_.variances.size()), want),
-            undisputed_state_);
+    publish(
+        solver_.solve_again(undisputed_problem_, Flags(problem_.variances.size()), solver::Want::buses_only),
+        undisputed_state_);
   }
   mark_lapsed(all);
   return undisputed_state_;

@@ -119,9 +119,12 @@ class SignedSolve {
   bool neighbours_agreed_ = true;  // At the last run.
   // Each of these sees much the same rows at every timestamp, and so rarely has to decide observability
   // afresh.
-  solver::Solver flow_solver_, solver_, undisputed_solver_;
+  solver::Solver flow_solver_, solver_, held_solver_;
   const solver::Solution* first_solution_ = nullptr;  // flow_solver_'s.
-  const solver::Solution* solution_ = nullptr;
+  // Of solver_'s solution for problem_. undisputed() goes on from that solver's factor, and so replaces it.
+  Flags used_;                         // By row.
+  std::vector<Complex> residuals_pu_;  // By channel.
+  std::vector<double> redundancies_;   // By channel.
   NeighbourTest neighbour_test_;
   ResidualTest residual_test_;
   ImpossibleMoves impossible_moves_;
