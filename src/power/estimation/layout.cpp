@@ -128,8 +128,15 @@ float idle_limit_of(const Layout& layout, const Meter& meter) {
 
 IdleModel idle_model_of(const Layout& layout, const Meter& meter) {
   if (!meter.is_current()) return {};
-  return {layout.end_model(meter).when_far_open, meter.variance_fixed, meter.variance_relative,
-          square(charging_error) * layout.branches[meter.branch].charging_squared, meter.voltage};
+  const auto is_own_voltage = [&](ChannelIndex viewer) {
+    return !layout.meters[viewer].is_current() && layout.meters[viewer].station == meter.station;
+  };
+  return {layout.end_model(meter).when_far_open,
+          meter.variance_fixed,
+          meter.variance_relative,
+          square(charging_error) * layout.branches[meter.branch].charging_squared,
+          meter.voltage,
+          std::ranges::count_if(layout.viewers_of[meter.bus], is_own_voltage) > 1};
 }
 
 Complex usual_power_of(const Layout& layout, const Meter& meter) {
@@ -181,6 +188,7 @@ void describe_channels(Layout& layout) {
     }
     if (meter.voltage >= 0) viewers[meter.seen_bus].push_back(index);
   }
+  layout.viewers_of = Lists(viewers);
   const auto tabulate = [&](auto& table, const auto& entry_of) {
     table.reserve(layout.channel_count);
     for (const Meter& meter : layout.meters) table.push_back(entry_of(layout, meter));
@@ -189,6 +197,7 @@ void describe_channels(Layout& layout) {
     return meter.is_current() ? meter.branch : of.rows->branch_count() + meter.bus;
   });
   tabulate(layout.owners, [](const Layout&, const Meter& meter) { return meter.station; });
+  tabulate(layout.own_voltages, [](const Layout&, const Meter& meter) { return meter.voltage; });
   tabulate(layout.sights, sight_of);
   tabulate(layout.idle_limits, idle_limit_of);
   tabulate(layout.idle_models, idle_model_of);
@@ -203,7 +212,6 @@ void describe_channels(Layout& layout) {
   for (const grid::Station& station : model.stations)
     layout.first_channels.push_back(layout.first_channels.back() + station.channel_count);
   layout.currents_on = Lists(currents);
-  layout.viewers_of = Lists(viewers);
   layout.channels_touching = Lists(touching);
 }
 

@@ -75,6 +75,7 @@ struct IdleModel {
   double variance_relative = 0;
   double charging_variance = 0;
   ChannelIndex voltage = -1;
+  bool has_more_voltages = false;  // Its station reads others at that bus too.
 
   // How far a current is from nothing, and from the charging of a line that is open at its far end, as
   // scores.
@@ -139,7 +140,8 @@ struct Layout {
   Stream<Meter> meters;                    // By channel.
   // By channel: a current's branch, or for a voltage the count of branches plus its bus.
   Stream<std::int32_t> places;
-  Stream<StationIndex> owners;  // By channel.
+  Stream<StationIndex> owners;        // By channel.
+  Stream<ChannelIndex> own_voltages;  // By channel: Meter::voltage, which every viewer has.
   std::vector<ChannelIndex> signed_channels;
   Stream<std::pair<ChannelIndex, ChannelIndex>> line_end_pairs;  // The currents at the two ends of a line.
   Stream<Sight> sights;                                          // By channel.
@@ -175,6 +177,10 @@ struct Layout {
   [[nodiscard]] bool is_usually_loaded(BranchIndex branch) const {
     return !usual_voltages_pu.empty() && rows->out_of_service()[branch] == 0 &&
            branches[branch].usual_flow_squared > square(small_flow_pu) + branches[branch].charging_squared;
+  }
+  // Meter::branch, from a table that is small enough to stay in the cache.
+  [[nodiscard]] BranchIndex branch_of(ChannelIndex channel) const {
+    return places[channel] < rows->branch_count() ? places[channel] : -1;
   }
   [[nodiscard]] bool is_channel(RowIndex row) const { return row < channel_count; }
   [[nodiscard]] bool is_signed(StationIndex station) const { return model->stations[station].is_signed(); }

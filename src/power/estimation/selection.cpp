@@ -30,22 +30,6 @@ void Selection::mark_in_use(Flags& rows) const {
                          [](Standing standing) { return standing <= Standing::flagged; });
 }
 
-bool Selection::was_delivered(RowIndex row) const {
-  if (standings_[row] != Standing::excluded) return standings_[row] != Standing::missing;
-  const Reason reason = reasons_[row];
-  return reason > Reason::copies_differ && reason != Reason::implausible_value &&
-         reason != Reason::marked_in_file && !may_be_old(reason) && reason != Reason::disconnected;
-}
-
-bool Selection::is_accused(RowIndex row) const {
-  using enum Reason;
-  constexpr auto bit = [](Reason reason) { return std::uint64_t{1} << (static_cast<unsigned>(reason) % 64); };
-  constexpr std::uint64_t accusations = bit(contradicts_neighbours) | bit(contradicts_signed) |
-                                        bit(quarantined) | bit(recently_excluded) | bit(sudden_change) |
-                                        bit(unexplained_drift) | bit(impossible_injection);
-  return standings_[row] != Standing::used && (accusations & bit(reasons_[row])) != 0;
-}
-
 bool Selection::are_lies_widespread() const {
   const int enough = widespread_liars(layout_->model->stations.size());
   return accused_stations(enough) >= enough;

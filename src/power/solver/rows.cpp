@@ -73,7 +73,10 @@ Rows::Rows(const grid::Model& model, std::vector<InnerNode> inner_nodes)
     terms_.insert(terms_.end(), current.terms.begin(), current.terms.end());
     exact_.insert(exact_.end(), current.exact.begin(), current.exact.end());
   };
-  const auto end_row = [&] { first_term_.push_back(static_cast<std::int32_t>(terms_.size())); };
+  const auto end_row = [&] {
+    buses_.push_back(terms_[first_term_.back()].bus);
+    first_term_.push_back(static_cast<std::int32_t>(terms_.size()));
+  };
 
   for (const grid::Channel& channel : model.channels) {
     if (channel.kind == grid::ChannelKind::voltage) {

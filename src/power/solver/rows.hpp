@@ -7,6 +7,7 @@
 
 #include "grid/model.hpp"
 #include "solver/flags.hpp"
+#include "solver/memory.hpp"
 
 namespace meridian::solver {
 
@@ -76,7 +77,7 @@ class Rows {
   }
 
   // Where a channel measures, or the bus of a zero injection.
-  [[nodiscard]] BusIndex bus_of(RowIndex row) const { return terms_[first_term_[row]].bus; }
+  [[nodiscard]] BusIndex bus_of(RowIndex row) const { return buses_[row]; }
   // -1 if the bus has none.
   [[nodiscard]] RowIndex zero_injection_row(BusIndex bus) const { return zero_injection_rows_[bus]; }
   // Its `from` and `to`.
@@ -95,12 +96,13 @@ class Rows {
   RowIndex channel_count_ = 0;
   RowIndex size_ = 0;
   std::vector<InnerNode> inner_nodes_;
-  std::vector<NodeIndex> from_nodes_;
-  std::vector<std::int32_t> first_term_;
-  std::vector<Term> terms_;
+  Stream<NodeIndex> from_nodes_;
+  Stream<std::int32_t> first_term_;
+  Stream<Term> terms_;
+  Stream<BusIndex> buses_;  // By row: its first term's.
   std::vector<std::uint64_t> exact_;
-  std::vector<RowIndex> zero_injection_rows_;
-  std::vector<std::pair<BusIndex, BusIndex>> ends_;
+  Stream<RowIndex> zero_injection_rows_;
+  Stream<std::pair<BusIndex, BusIndex>> ends_;
   Flags out_of_service_;
 };
 

@@ -245,6 +245,8 @@ void Enclosure::enclose(const SignedState& signed_state, const Flags& branch_ope
     Share& share = shares_[index];
     if (!share.is_wanted) return;
     if (std::exchange(share.is_stale, false)) factor(index);
+    solver::fetch_whole(share.free);
+    share.network.fetch();
     find_centres(share);
     find_radii(share);
     for (std::size_t at = 0; at < share.free.size(); ++at) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/units.hpp"
+#include "solver/memory.hpp"
 
 namespace meridian::estimation {
 
@@ -23,6 +24,12 @@ class SparseFactor {
   void add_earlier(Index row, Index earlier, Complex in_row, Complex in_column);
   void finish_row(Index row, Complex diagonal);
 
+  // Starts to fetch what solve() and spread() go through. A small factor's lists end before the processor has
+  // noticed that they are read in order.
+  [[gnu::always_inline]] void fetch() const {
+    exact_.fetch();
+    worst_.fetch();
+  }
   // Replaces right-hand sides with the solution.
   void solve(std::span<Complex> values) const { exact_.apply(values); }
 
@@ -58,6 +65,11 @@ class SparseFactor {
     std::vector<std::pair<Index, Number>> inverse_pivots;
     std::vector<Step<Number>> backward;  // To be taken from the last to the first.
 
+    [[gnu::always_inline]] void fetch() const {
+      solver::fetch_whole(forward);
+      solver::fetch_whole(inverse_pivots);
+      solver::fetch_whole(backward);
+    }
     void apply(std::span<Number> values) const {
       go_forward(values);
       go_back(values);

@@ -54,11 +54,13 @@ void DisputeMemory::learn(const grid::Model& model, Instant time, std::span<cons
   turn_to(model);
   // Corrections come in between, and say nothing of how quickly the timestamps do.
   if (time > latest_ || time < latest_ - pace_memory) interval_ = abs(time - std::exchange(latest_, time));
-  std::erase_if(entries_, [&](const auto& entry) {
+  const auto is_past = [&](const auto& entry) {
     return entry.second.until < time - disorder_max || entry.second.last_seen > time + disorder_max;
-  });
+  };
+  entries_.erase(std::remove_if(entries_.begin(), entries_.end(), is_past), entries_.end());
   for (const Finding& finding : findings) {
     if (!begins_dispute(finding.reason) && finding.reason != Reason::quarantined) continue;
+    if (is_of_other_station(finding, stations_)) continue;  // Its row in the model is in no cache.
     for (auto [index, last] = channels_of(model, finding); index < last && is_signed_[index]; ++index) {
       const grid::Channel& channel = model.channels[index];
       const grid::Station& station = model.stations[channel.station];

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <optional>
 #include <set>
 
@@ -41,7 +41,7 @@ class DisputeMemory {
 
   void turn_to(const grid::Model& model);
 
-  std::map<ChannelName, Entry> entries_;
+  boost::container::flat_map<ChannelName, Entry> entries_;  // Each estimate goes through all of them.
   // Every replica learns from every version, and the model's own tables have left the cache by then.
   std::optional<Digest> model_;
   std::vector<bool> is_signed_;  // By channel.

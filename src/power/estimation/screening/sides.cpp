@@ -91,8 +91,7 @@ void Sides::for_each_pair_at(BusIndex bus, const Visit& visit) const {
   for (std::size_t i = 0; i < viewers.size(); ++i) {
     if (!views_[viewers[i]].exists()) continue;
     for (std::size_t j = i + 1; j < std::min(viewers.size(), i + 1 + comparisons_per_view); ++j) {
-      if (views_[viewers[j]].exists() &&
-          layout_.sights[viewers[i]].voltage != layout_.sights[viewers[j]].voltage)
+      if (views_[viewers[j]].exists() && layout_.own_voltages[viewers[i]] != layout_.own_voltages[viewers[j]])
         visit(viewers[i], viewers[j]);
     }
   }

@@ -341,7 +341,7 @@ double BusStates::overvoltage_miss_pu(BusIndex bus, Complex value_pu, const Sele
   constexpr double miss_max_pu = 30;  // No record holds a larger voltage.
   double miss_pu = 0;
   for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
-    if (layout_.meters[viewer].is_current()) break;
+    if (layout_.branch_of(viewer) >= 0) break;
     const bool was_read =
         selection.was_delivered(viewer) || selection.reason(viewer) == Reason::implausible_value;
     if (!was_read || !(std::norm(delivered_pu[viewer]) > square(voltage_max_pu))) continue;

@@ -22,13 +22,12 @@ bool is_seen_by_two_stations(const Layout& layout, const Selection& selection, c
   StationIndex first = -1;
   return std::ranges::any_of(layout.viewers_of[bus], [&](ChannelIndex viewer) {
     if (!selection.in_use(viewer) || layout.owners[viewer] == first) return false;
-    const Meter& meter = layout.meters[viewer];
-    if (meter.voltage < 0 || !selection.in_use(meter.voltage) ||
-        (meter.is_current() &&
-         (!ties.carries_flow(meter.branch) || layout.rows->weak_row(meter.branch) >= 0)))
+    const BranchIndex branch = layout.branch_of(viewer);
+    if (!selection.in_use(layout.own_voltages[viewer]) ||
+        (branch >= 0 && (!ties.carries_flow(branch) || layout.rows->weak_row(branch) >= 0)))
       return false;
-    if (first < 0) first = meter.station;
-    return meter.station != first;
+    if (first < 0) first = layout.owners[viewer];
+    return layout.owners[viewer] != first;
   });
 }
 
@@ -51,7 +50,8 @@ void find_misses(const Layout& layout, const Solved& solved, const Selection& se
   constexpr double own_error_pu = 0.01;
   prefetch_entries(rejected, layout.meters, delivered_pu);
   for (const ChannelIndex row : rejected) {
-    if (layout.meters[row].is_current()) solver::prefetch(&layout.end_model(layout.meters[row]));
+    if (layout.meters[row].is_current())
+      solver::prefetch(&layout.end_model(layout.meters[row]).per_current, 0, 5);
   }
   for (const ChannelIndex row : rejected) {
     const Meter& meter = layout.meters[row];
@@ -99,7 +99,7 @@ void find_gaps_across(const Layout& layout, const Solved& solved, const ShownTie
   const auto ask_voltages_at = [&](BusIndex bus) {
     if (!ties.is_read(bus)) return;
     for (const ChannelIndex viewer : layout.viewers_of[bus]) {
-      if (layout.places[viewer] < layout.rows->branch_count()) break;
+      if (layout.branch_of(viewer) >= 0) break;
       const double miss_pu = size_of(solved.solution.residuals_pu[viewer]);
       if (miss_pu > telling_gap_pu && residual_score(solved.problem, solved.solution, viewer) > telling_score)
         reach(bus, noise_factor * miss_pu);
@@ -179,7 +179,7 @@ void Quarrels::spread(std::span<const Quarrel> seeds, const solver::Solution& so
   };
   for (const Quarrel& seed : seeds) {
     solver::prefetch(&solution.variances[seed.bus]);
-    prefetch_entries(layout_.viewers_of[seed.bus], layout_.owners, layout_.meters);
+    prefetch_entries(layout_.viewers_of[seed.bus], layout_.owners, layout_.places, layout_.own_voltages);
   }
   std::ranges::for_each(seeds, reach);
   for (int hop = 0; hop < reach_hops; ++hop) {

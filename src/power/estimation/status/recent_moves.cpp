@@ -280,6 +280,8 @@ void RecentMoves::remember(Instant time, std::span<const BusState> buses) {
   const float gap_s = gap_s_before(time);
   const std::uint8_t looks = std::exchange(last_, time) == Instant::min() ? first_looks : 1;
   const float fading = fading_in(gap_s);
+  solver::fetch_whole(buses);
+  solver::fetch_whole(usual_);
   const Phasor turn = turn_of(std::span(reached_).first(reached_count_), buses);
   std::vector<Phasor> carried;
   carried.reserve(frames_.size());

@@ -1,5 +1,7 @@
 #include "estimation/status/unseen_trips.hpp"
 
+#include <boost/container/small_vector.hpp>
+
 #include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 
@@ -18,21 +20,39 @@ double admittance_of(const Layout& layout, const Solved& solved, RowIndex row, B
   return size_of(sum_pu);
 }
 
-// The most by which the trip of one of the row's branches moves this bus, if that alone makes up for it.
-double shift_by_trip(const Layout& layout, const Solved& solved, const ShownTies& ties, RowIndex row,
-                     BusIndex bus) {
+struct Trip {
+  BranchIndex branch;
+  double flow_squared;
+};
+using Trips = boost::container::small_vector<Trip, 8>;
+
+// Those of the row's branches whose trip no current shows, and no test would.
+Trips hidden_trips(const Layout& layout, const Solved& solved, const ShownTies& ties, RowIndex row) {
   constexpr double missed_score = 3 * alarm_score;  // Noise may hide an error of this score.
   const solver::Solution& solution = solved.solution;
   const double variance = std::max(solved.problem.variances[row], solver::zero_injection_variance_min);
+  const auto terms = layout.rows->terms(row);
+  Trips trips;
+  // The row has each branch's current at hand, where the table of ends has it far off.
+  for (std::size_t at = 1; at < terms.size(); at += 2) {
+    const solver::Term &near = terms[at], &far = terms[at + 1];
+    if (solved.problem.branch_open[near.branch] != 0 || ties.carries_flow(near.branch)) continue;
+    const double flow_squared = std::norm(near.coefficient * solution.voltages_pu[near.node] +
+                                          far.coefficient * solution.voltages_pu[far.node]);
+    if (flow_squared * solution.redundancies[row] <= missed_score * variance)
+      trips.push_back({near.branch, flow_squared});
+  }
+  return trips;
+}
+
+// The most by which one of those moves this bus, if that alone makes up for it.
+double shift_by_trip(const Layout& layout, const Solved& solved, const Trips& trips, RowIndex row,
+                     BusIndex bus) {
   double most_pu = 0;
-  for (const grid::BranchEnd& end : layout.topology.ends_at(layout.rows->bus_of(row))) {
-    if (solved.problem.branch_open[end.branch] != 0 || ties.carries_flow(end.branch)) continue;
-    const double flow_squared =
-        std::norm(layout.end_model(end.branch, end.end).current_at(solution.voltages_pu));
-    const double rest_squared = square(admittance_of(layout, solved, row, bus, end.branch));
+  for (const auto [branch, flow_squared] : trips) {
+    const double rest_squared = square(admittance_of(layout, solved, row, bus, branch));
     // Whether its only branch is closed is for is_fed_by_balances() to say.
-    if (rest_squared > 0 && flow_squared * solution.redundancies[row] <= missed_score * variance)
-      most_pu = std::max(most_pu, std::sqrt(flow_squared / rest_squared));
+    if (rest_squared > 0) most_pu = std::max(most_pu, std::sqrt(flow_squared / rest_squared));
   }
   return most_pu;
 }
@@ -44,7 +64,7 @@ bool UnseenTrips::is_unseen(BusIndex bus, const Selection& selection) const {
   const auto sees = [&](ChannelIndex viewer) {
     const BranchIndex branch = layout_.places[viewer];
     return selection.in_use(viewer) && ties_.carries_flow(branch) && layout_.rows->weak_row(branch) < 0 &&
-           layout_.meters[viewer].voltage >= 0 && selection.in_use(layout_.meters[viewer].voltage);
+           selection.in_use(layout_.own_voltages[viewer]);
   };
   return !ties_.is_read(bus) && std::ranges::none_of(layout_.viewers_of[bus], sees);
 }
@@ -53,13 +73,15 @@ void UnseenTrips::expose(RowIndex row, const Solved& solved, const Selection& se
                          std::vector<Exposure>& found) const {
   constexpr double margin = 1.25;  // For the errors of the readings themselves.
   const BusIndex centre = layout_.rows->bus_of(row);
-  const auto is_shown = [&](const grid::BranchEnd& end) { return ties_.carries_flow(end.branch); };
-  if (solved.solution.used[row] == 0 || std::ranges::all_of(layout_.topology.ends_at(centre), is_shown))
-    return;
+  const auto terms = layout_.rows->terms(row);
+  solver::fetch_ahead(terms.data(), static_cast<int>(terms.size()));
+  const auto is_shown = [&](const solver::Term& term) { return ties_.carries_flow(term.branch); };
+  if (solved.solution.used[row] == 0 || std::ranges::all_of(terms.subspan(1), is_shown)) return;
+  const Trips trips = hidden_trips(layout_, solved, ties_, row);
   const auto add = [&](BusIndex bus) {
     if (!is_unseen(bus, selection) || solved.solution.variances[bus] == solver::absent) return;
     if (const double admittance_pu = admittance_of(layout_, solved, row, bus); admittance_pu != 0)
-      found.push_back({row, bus, admittance_pu, margin * shift_by_trip(layout_, solved, ties_, row, bus)});
+      found.push_back({row, bus, admittance_pu, margin * shift_by_trip(layout_, solved, trips, row, bus)});
   };
   add(centre);
   std::ranges::for_each(layout_.neighbours_of[centre], add);

@@ -65,17 +65,21 @@ Flow flow_by_angle(const Layout& layout, const Selection& selection, std::span<c
                    ChannelIndex channel) {
   const IdleModel& idle = layout.idle_models[channel];
   if (idle.voltage < 0) return Flow::unclear;
-  const auto is_charging_by = [&](ChannelIndex voltage) {
-    return idle.score_from_charging(values_pu[channel], values_pu[voltage]) <= alarm_score;
+  const auto flow_by = [&](ChannelIndex voltage) {
+    if (!selection.in_use(voltage) && selection.reason(voltage) != Reason::disconnected) return Flow::unclear;
+    if (idle.score_from_charging(values_pu[channel], values_pu[voltage]) <= alarm_score)
+      return Flow::like_open;
+    return selection.in_use(voltage) && std::norm(values_pu[voltage]) > square(live_voltage_min_pu)
+               ? Flow::flowing
+               : Flow::unclear;
   };
+  if (!idle.has_more_voltages) return flow_by(idle.voltage);
   Flow flow = Flow::unclear;
   for (const ChannelIndex voltage : layout.viewers_of[layout.meters[channel].bus]) {
-    if (layout.meters[voltage].is_current()) break;
-    const bool is_believed = selection.in_use(voltage) || selection.reason(voltage) == Reason::disconnected;
-    if (layout.owners[voltage] != layout.owners[channel] || !is_believed) continue;
-    if (is_charging_by(voltage)) return Flow::like_open;
-    if (selection.in_use(voltage) && std::norm(values_pu[voltage]) > square(live_voltage_min_pu))
-      flow = Flow::flowing;
+    if (layout.branch_of(voltage) >= 0) break;
+    const Flow own = layout.owners[voltage] == layout.owners[channel] ? flow_by(voltage) : Flow::unclear;
+    if (own == Flow::like_open) return own;
+    if (own == Flow::flowing) flow = own;
   }
   return flow;
 }

@@ -29,27 +29,32 @@ void drop_useless_rows(const Layout& layout, solver::Problem& problem) {
   }
 }
 
-// No sensor reads a star point. Unless two fixed windings join it to buses that are read now, tap changers
-// take up an error in such a winding's ratio, and no test fails.
-bool hangs_on_one_ratio(const Layout& layout, const solver::Solution& solution, BusIndex star) {
-  const auto ties_it = [&](const grid::BranchEnd& end) {
-    return layout.branches[end.branch].has_fixed_tap() &&
-           std::ranges::any_of(layout.viewers_of[end.far_bus],
-                               [&](ChannelIndex viewer) { return solution.used[viewer] != 0; });
-  };
-  return std::ranges::count_if(layout.topology.ends_at(star), ties_it) < 2;
+// By bus: the far ends of its transformers with fixed taps.
+Lists fixed_windings_of(const Layout& layout) {
+  std::vector<std::vector<BusIndex>> far_buses(layout.bus_count);
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
+    for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+      if (layout.branches[end.branch].has_fixed_tap()) far_buses[bus].push_back(end.far_bus);
+    }
+  }
+  return Lists(far_buses);
 }
 
-bool is_star_with_fixed_winding(const Layout& layout, BusIndex bus) {
-  return layout.model->network.buses[bus].is_star() &&
-         std::ranges::any_of(layout.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
-           return layout.branches[end.branch].has_fixed_tap();
-         });
+// No sensor reads a star point. Unless two fixed windings join it to buses that are read now, tap changers
+// take up an error in such a winding's ratio, and no test fails.
+bool hangs_on_one_ratio(const Layout& layout, const solver::Solution& solution,
+                        std::span<const BusIndex> behind_windings) {
+  const auto is_read = [&](BusIndex bus) {
+    return std::ranges::any_of(layout.viewers_of[bus],
+                               [&](ChannelIndex viewer) { return solution.used[viewer] != 0; });
+  };
+  return behind_windings.size() < 2 || std::ranges::count_if(behind_windings, is_read) < 2;
 }
 
 }  // namespace
 
-Taps::Taps(const Layout& layout, double model_error) : layout_(layout), exposures_(layout.bus_count) {
+Taps::Taps(const Layout& layout, double model_error)
+    : layout_(layout), fixed_windings_(fixed_windings_of(layout)), exposures_(layout.bus_count) {
   if (model_error == 0) return;
   solver::Problem usual = usual_problem(layout, model_error);
   drop_useless_rows(layout, usual);
@@ -80,7 +85,8 @@ Taps::Taps(const Layout& layout, double model_error) : layout_(layout), exposure
   find_exposures(pulls, solver, solution, unseen_tap_error * model_error);
 }
 
-Taps::Taps(const Layout& layout, const Taps& unsplit) : layout_(layout), exposures_(unsplit.exposures_) {
+Taps::Taps(const Layout& layout, const Taps& unsplit)
+    : layout_(layout), fixed_windings_(fixed_windings_of(layout)), exposures_(unsplit.exposures_) {
   const Layout& before = unsplit.layout_;
   for (Transformer transformer : unsplit.transformers_) {
     const auto [from, to] = before.rows->ends_of(transformer.branch);
@@ -169,7 +175,7 @@ void Taps::find_exposures(const std::vector<std::vector<solver::Term>>& pulls, c
     exposures_[bus] = {static_cast<float>(sigma_pu / usual.variances[bus]), static_cast<float>(sigma_pu),
                        static_cast<float>(std::max(sigma_pu, tap_sigma)),
                        static_cast<float>(2 * std::max(sensor_variance, usual.variances[bus]))};
-    if (is_star_with_fixed_winding(layout_, bus))
+    if (layout_.model->network.buses[bus].is_star() && !fixed_windings_[bus].empty())
       exposures_[bus].untested_sigma_pu =
           static_cast<float>(tap_sigma * untested_tap_error / unseen_tap_error);
   }
@@ -273,7 +279,7 @@ double Taps::sigma_with_taps(BusIndex bus, const solver::Solution& full) const {
   const double variance = full.variances[bus];
   double taps_pu =
       std::clamp<double>(exposure.per_variance * variance, exposure.sigma_min_pu, exposure.sigma_max_pu);
-  if (exposure.untested_sigma_pu > taps_pu && hangs_on_one_ratio(layout_, full, bus))
+  if (exposure.untested_sigma_pu > taps_pu && hangs_on_one_ratio(layout_, full, fixed_windings_[bus]))
     taps_pu = exposure.untested_sigma_pu;
   const double direct = variance + square(taps_pu);
   const double inferred = direct + square(inferred_gain) * (variance - exposure.inferred_variance);

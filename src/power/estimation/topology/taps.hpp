@@ -63,8 +63,9 @@ class Taps {
                       const solver::Solution& usual, double tap_sigma);
 
   const Layout& layout_;
+  Lists fixed_windings_;
   std::vector<Transformer> transformers_;
-  std::vector<Exposure> exposures_;  // By bus.
+  Stream<Exposure> exposures_;  // By bus.
 };
 
 }  // namespace meridian::estimation
