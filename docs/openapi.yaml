@@ -398,6 +398,50 @@ paths:
             application/json:
               schema: {type: object, required: [saved, ahead_of_clock, unknown_count, unknown, overruled]}
         default: {$ref: "#/components/responses/error"}
+  /analogs:
+    get:
+      summary: SCADA's analogs that arrived in the ten seconds up to a time
+      parameters:
+        - $ref: "#/components/parameters/time"
+      responses:
+        "200":
+          description: As analogs.csv. One that wasn't good has no value. See docs/use/scan-state.md.
+          content:
+            text/csv:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/error"}
+    post:
+      summary: SCADA's MW, Mvar and kV, as analogs.csv of up to 16 MB
+      requestBody:
+        required: true
+        content:
+          text/csv:
+            schema: {type: string}
+      responses:
+        "200":
+          description: Three stores have synced them. Rows that the model lacks, or that are dated ahead, are left out.
+          content:
+            application/json:
+              schema: {type: object, required: [saved, ahead_of_clock, unknown_count, unknown]}
+        default: {$ref: "#/components/responses/error"}
+  /scan:
+    get:
+      summary: The last scan state at or before a time
+      parameters:
+        - $ref: "#/components/parameters/time"
+      responses:
+        "200":
+          description: A record of `meridian watch --scans --json`. One that is skipped has only a time and a reason.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [type, time]
+                properties:
+                  type: {type: string, enum: [scan, skipped]}
+                  buses: {type: array, items: {type: object, required: [bus, status]}}
+                  measurements: {type: array, items: {type: object, required: [verdict, reason]}}
+        default: {$ref: "#/components/responses/error"}
   /changes:
     get:
       summary: The audit record, newest first

@@ -1,5 +1,4 @@
 // Times a scan on one core: scan_bench CASE FOLDER, in a folder from tests/cluster/scan_scene.py.
-// filled.
 
 #include <ctime>
 
@@ -31,7 +30,7 @@ void time_scans(const std::filesystem::path& grid, const std::filesystem::path& 
   for (int run = 0; run < 5; ++run) {
     began_ms = processor_ms();
     const scan::ScanState state =
-        scanner.scan(estimate, analogs, scan::Disturbances(10s).calm_since(estimate));
+        scanner.scan(estimate, analogs, scan::Disturbances(10s).calm_before(estimate));
     fmt::print("A scan took {:.0f} ms, in {} steps.\n", processor_ms() - began_ms, state.steps);
   }
 }

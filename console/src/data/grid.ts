@@ -11,6 +11,8 @@ export type Subject =
 export interface Picture {
   grid: Grid;
   estimate: Estimate;
+  /** By bus, in the picture of a scan state. */
+  telemetered?: Uint8Array;
 }
 
 export const madeUpNumberLeast = 100_000_000;

@@ -4,7 +4,7 @@ import { type MouseEvent, useEffect, useLayoutEffect, useMemo, useRef, useState 
 import { Status, statusOf } from "../data/feed";
 import type { Picture, Subject } from "../data/grid";
 import { counted } from "../data/words";
-import { colouringOf, type Mode, type Ramp } from "./colouring";
+import { colouringOf, type Mode, type Ramp, telemeteredColour } from "./colouring";
 import { type Callout, Painter } from "./paint";
 import { type Camera, Projection, zoomMax } from "./projection";
 
@@ -128,7 +128,7 @@ export function GridMap({ picture, mode, camera, callouts = [], attention, atten
           {grid.title(hover.subject)}
         </div>
       )}
-      <Legend ramp={scene.colouring.ramp} />
+      <Legend ramp={scene.colouring.ramp} hasTelemetered={mode === "status" && !!picture.telemetered} />
       {uncovered > 0 && (
         <button className="backbone" aria-pressed={isBackbone} onClick={() => setChoice(!isBackbone)}>
           {isBackbone ? "Show" : "Hide"} {counted(uncovered, "bus", "buses")} that no station covers
@@ -141,7 +141,7 @@ export function GridMap({ picture, mode, camera, callouts = [], attention, atten
   );
 }
 
-function Legend({ ramp }: { ramp?: Ramp }) {
+function Legend({ ramp, hasTelemetered }: { ramp?: Ramp; hasTelemetered: boolean }) {
   return (
     <div className="legend">
       {ramp && (
@@ -150,6 +150,11 @@ function Legend({ ramp }: { ramp?: Ramp }) {
           <i className="ramp" style={{ background: `linear-gradient(to right, ${ramp.colours.join()})` }} />
           {ramp.high}
           {ramp.unit}
+        </span>
+      )}
+      {hasTelemetered && (
+        <span>
+          <i className="swatch" style={{ color: telemeteredColour }}>○</i>telemetered
         </span>
       )}
       <span>

@@ -9,6 +9,7 @@ export type Mode = (typeof modes)[number];
 
 /** By Status. Colour is never the only sign of a status: each also has a shape. */
 export const statusColours = ["#5cb8ff", "#2f9e8a", "#7d8794", "#ffab2e", "#ffffff"];
+export const telemeteredColour = "#b58cff";
 export const plainColour = "#46525f";
 
 export interface Ramp {
@@ -48,7 +49,7 @@ export function colouringOf(picture: Picture, mode: Mode): Colouring {
   switch (mode) {
     case "status":
       return {
-        bus: (row) => statusColours[statusOf(buses.status[row])],
+        bus: (row) => (picture.telemetered?.[row] ? telemeteredColour : statusColours[statusOf(buses.status[row])]),
         line: (row) => statusColours[statusOf(flows.status[row])],
       };
     case "voltage":

@@ -1,7 +1,10 @@
-import { memo, useContext, useState } from "react";
+import { memo, useContext, useMemo, useState } from "react";
 import type { Incident, Session } from "../data/answers";
 import { lostCells } from "../data/cells";
+import { gateways } from "../data/gateways";
 import type { Picture } from "../data/grid";
+import { scanPicture, type ScanRecord, scanRefreshMs } from "../data/scan";
+import { useAnswer } from "../data/useAnswer";
 import { type Mode, modes } from "../map/colouring";
 import { type Attention, GridMap } from "../map/GridMap";
 import { Camera } from "../map/projection";
@@ -11,6 +14,7 @@ import { AnglePairs, Frequencies } from "../panels/Derived";
 import { Details } from "../panels/Details";
 import { type Asked, eventCallouts, Events } from "../panels/Events";
 import { calloutsFor, Incidents } from "../panels/Incidents";
+import { ScanStrip } from "../panels/ScanStrip";
 
 export const LiveView = memo(function LiveView(props: {
   picture: Picture;
@@ -23,16 +27,28 @@ export const LiveView = memo(function LiveView(props: {
   const { attend } = useContext(Navigation);
   const [mode, setMode] = useState<Mode>("status");
   const [camera] = useState(() => new Camera());
+  const [showsScan, setShowsScan] = useState(false);
+  const { answer: scan, failure } = useAnswer(
+    String(showsScan),
+    async (signal) => (showsScan ? gateways.get<ScanRecord>("scan", {}, signal) : undefined),
+    showsScan ? scanRefreshMs : undefined,
+  );
+  const scanned = useMemo(() => scan?.buses && scanPicture(picture, scan), [scan?.time, scan?.model, picture.grid]);
   return (
     <>
       <div className="stage">
         <div className="toolbar">
           <Counts picture={picture} />
           <Choice options={modes} chosen={mode} choose={setMode} />
+          <button aria-pressed={showsScan} onClick={() => setShowsScan(!showsScan)}>
+            Scan state
+          </button>
         </div>
+        {showsScan && <ScanStrip {...{ scan, failure }} />}
         <LostCells picture={picture} />
         <GridMap
-          {...{ picture, mode, camera, attention, attend }}
+          {...{ mode, camera, attention, attend }}
+          picture={scanned ?? picture}
           callouts={[
             ...lostCells(picture).map(({ cell, buses }) => ({ text: `cell ${cell}: no estimate`, buses })),
             ...eventCallouts(picture.grid, events.answer),

@@ -1,5 +1,7 @@
 #include "scada/point_states.hpp"
 
+#include "tables/csv_writer.hpp"
+
 namespace meridian::scada {
 
 PointStates::PointStates(std::vector<PointRow> rows, Duration utc_offset, Instant now)
@@ -59,6 +61,10 @@ void PointStates::take(Instant now, const iec104::Asdu& asdu) {
     const auto found = by_address_.find({asdu.station, reading.address});
     if (found == by_address_.end()) continue;
     Point& point = points_[found->second];
+    if (!point.row.analog.empty()) {
+      take_analog(now, point, reading);
+      continue;
+    }
     const auto before = std::pair(point.value, point.quality);
     interpret(point, reading);
     const bool has_changed = before != std::pair(point.value, point.quality);
@@ -66,6 +72,41 @@ void PointStates::take(Instant now, const iec104::Asdu& asdu) {
     date(point, reading.time ? std::min(*reading.time - utc_offset_, now) : now, now);
     enqueue(found->second, has_changed && !before.first.is_null() ? News::change : News::repeat);
   }
+}
+
+void PointStates::take_analog(Instant now, Point& point, const iec104::Reading& reading) {
+  const double value = reading.value * point.row.scale + point.row.offset;
+  const bool is_valid = !reading.is_invalid && reading.form >= iec104::Form::normalised && std::isfinite(value);
+  point.analog = is_valid ? value : 0;
+  point.quality = !is_valid ? grid::Quality::invalid : reading.is_doubtful ? grid::Quality::doubtful : grid::Quality::good;
+  point.is_scanned = true;
+  analogs_heard_at_[point.row.station] = now;
+  ++analog_news_;
+}
+
+void PointStates::forget_analogs() {
+  for (Point& point : points_) point.analog.reset();
+}
+
+std::vector<std::string> PointStates::analog_tables(Duration lag) const {
+  constexpr int rows_max = 50'000;
+  constexpr std::array<std::string_view, 3> qualities{"good", "doubtful", "invalid"};
+  std::vector<std::string_view> header{"time", "value", "quality"};
+  header.insert(header.end(), analog_columns.begin(), analog_columns.end());
+  const auto has_value = [](const Point& point) { return point.analog.has_value(); };
+  std::vector<std::string> parts;
+  for (auto point = std::ranges::find_if(points_, has_value); point != points_.end();) {
+    tables::CsvWriter table(tables::CsvWriter::append_to(parts.emplace_back()), header);
+    for (int rows = 0; rows < rows_max && point != points_.end(); ++rows, point = std::find_if(point + 1, points_.end(), has_value)) {
+      table.cell(analogs_heard_at_.at(point->row.station) - lag);
+      table.cell(tables::Fixed{*point->analog, 4});
+      table.cell(qualities.at(static_cast<std::size_t>(point->quality)));
+      for (const std::string& cell : point->row.analog) table.cell(cell);
+      table.end_row();
+    }
+    table.finish();
+  }
+  return parts;
 }
 
 void PointStates::begin_scan(iec104::CommonAddress station) {
@@ -81,6 +122,7 @@ PointStates::Batch PointStates::end_scan(Instant now, iec104::CommonAddress stat
     Point& point = points_[index];
     if (point.is_scanned) continue;
     absent.push_back(index);
+    if (point.analog) point.quality = grid::Quality::doubtful;
     if (point.field.empty() || point.quality != grid::Quality::good) continue;
     point.quality = grid::Quality::doubtful;
     date(point, now, now);

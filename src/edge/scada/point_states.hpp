@@ -27,6 +27,12 @@ class PointStates {
   // The points that haven't come since it began are returned, and their last values become doubtful.
   Batch end_scan(Instant now, iec104::CommonAddress station);
 
+  // An analog that stays within its dead band isn't sent again. So its last value holds for as long as its
+  // station goes on sending analogs on the same link, and is dated `lag` before the last of those.
+  void forget_analogs();
+  [[nodiscard]] std::uint64_t analog_news() const { return analog_news_; }  // It rises with each.
+  [[nodiscard]] std::vector<std::string> analog_tables(Duration lag) const;  // As analogs.csv, in parts.
+
   [[nodiscard]] bool has_any_value() const { return last_turn_ > 0; }
   [[nodiscard]] bool has_unsent() const { return !unsent_.empty(); }
   Batch take_unsent(std::size_t most);  // Changes go before what a scan only repeats, and the oldest first.
@@ -53,6 +59,7 @@ class PointStates {
     bool is_scanned = false;
     Turn turn{};  // Its last in `unsent_`.
     Instant arrived{};
+    std::optional<double> analog{};
   };
   using Key = std::pair<iec104::CommonAddress, iec104::ObjectAddress>;
 
@@ -61,6 +68,7 @@ class PointStates {
                                  by_address_.upper_bound({station, iec104::object_address_max}));
   }
   static void interpret(Point& point, const iec104::Reading& reading);
+  void take_analog(Instant now, Point& point, const iec104::Reading& reading);
   [[nodiscard]] nlohmann::json report_of(const Point& point) const;
   void date(Point& point, Instant tag, Instant now);
   void enqueue(std::size_t index, News news);
@@ -71,7 +79,8 @@ class PointStates {
   std::set<iec104::CommonAddress> to_scan_;
   std::map<iec104::CommonAddress, bool> owed_scans_;  // True once it has begun.
   std::map<Turn, std::size_t> unsent_;
-  std::uint64_t last_turn_ = 0;
+  std::uint64_t last_turn_ = 0, analog_news_ = 0;
+  std::map<iec104::CommonAddress, Instant> analogs_heard_at_;
   Duration utc_offset_;
 };
 

@@ -12,6 +12,10 @@ std::vector<PointRow> read_points(tables::CsvReader table) {
                        to_bus = table.column("to_bus"), circuit = table.column("circuit"),
                        inverted = table.column("inverted"), scale = table.column("scale"),
                        offset = table.column("offset");
+  std::vector<tables::Column> of_analog;
+  of_analog.reserve(analog_columns.size());
+  for (const std::string_view name : analog_columns) of_analog.push_back(table.column(name));
+  const tables::Column quantity = of_analog[0], sigma = of_analog[1];
   const auto name_in = [&](tables::Column column) {
     const std::string_view name = table.text(column);
     if (name.size() > name_bytes_max || tables::printable(name) != name)
@@ -31,7 +35,14 @@ std::vector<PointRow> read_points(tables::CsvReader table) {
     if (station) row.station = static_cast<iec104::CommonAddress>(table.integer(station, 1, 65'534));
     row.address = static_cast<iec104::ObjectAddress>(table.integer(address, 0, iec104::object_address_max));
     claim(fmt::format("point {} of common address {}", row.address, row.station));
-    if (table.has(equipment)) {
+    if (table.has(quantity)) {
+      if (const std::string word = table.keyword(quantity); word != "mw" && word != "mvar" && word != "kv")
+        table.fail_cell(quantity, "mw, mvar or kv for an analog, and otherwise empty");
+      if (table.number(sigma) <= 0) table.fail_cell(sigma, "more than 0");
+      if (!table.has(bus) && !table.has(equipment)) table.fail("give an analog's bus, or its equipment and end");
+      for (const tables::Column column : of_analog) row.analog.emplace_back(name_in(column));
+      row.analog[1] = fmt::format("{:e}", table.number(sigma));  // This table may have decimal commas.
+    } else if (table.has(equipment)) {
       row.subject = name_in(equipment);
       row.equipment = {{"id", row.subject}};
     } else if (table.has(bus)) {
@@ -53,6 +64,7 @@ std::vector<PointRow> read_points(tables::CsvReader table) {
 void find_subjects(std::vector<PointRow>& rows, const switching::Points& points) {
   constexpr auto kind = switching::Kind::branch;
   for (PointRow& row : rows) {
+    if (!row.analog.empty()) continue;
     const nlohmann::json& name = row.equipment;
     try {
       const switching::Point point = name.contains("id")

@@ -15,10 +15,15 @@ struct PointRow {
   nlohmann::json equipment;  // As POST /api/v1/topology names it.
   std::string subject;       // The same in all the rows of one piece of equipment.
   bool inverted = false;     // On means open.
-  double scale = 1;          // A position or ratio is value × scale + offset.
+  double scale = 1;          // A position, ratio or analog is value × scale + offset.
   double offset = 0;
   std::string where;  // "points.csv:17"
+  // Only an analog has these: its cells under `analog_columns`.
+  std::vector<std::string> analog;
 };
+
+// What points.csv and analogs.csv have in common.
+inline const std::vector<std::string_view> analog_columns{"quantity", "sigma", "bus", "to_bus", "circuit", "branch", "equipment", "end"};
 
 inline const std::vector<std::string_view> required_point_columns{"ioa"};
 

@@ -2,9 +2,8 @@
 
 #include <set>
 
-#include "net/stream.hpp"
+#include "scada/gateway_caller.hpp"
 #include "scada/point_states.hpp"
-#include "site/site.hpp"
 #include "switching/feeders.hpp"
 
 namespace meridian::scada {
@@ -29,27 +28,20 @@ class Poster {
 
  private:
   void post();
-  void take_answer(const std::string& cause_of_end);
+  [[nodiscard]] std::string body() const;
+  bool take_answer(const std::string& status, const nlohmann::json& answer);
   void note_unknown(const nlohmann::json& answer);
-  void try_another(const std::string& cause);
-  void end_request(Duration pause);
 
-  net::Loop& loop_;
   PosterOptions options_;
   PointStates& states_;
-  std::vector<site::NodeSpec> gateways_;  // The one in use comes first.
+  GatewayCaller caller_;
 
-  std::unique_ptr<net::Stream> stream_;
   PointStates::Batch batch_;
-  std::string answer_;
-  net::Timer deadline_, pause_;
+  bool is_whole_ = false, ends_scan_ = false;  // Of the request that is under way.
   bool is_current_ = false;  // As last offered.
   bool was_asked_for_scan_ = false;
-  bool is_busy_ = false;  // With a request, or the pause after it.
 
   std::optional<Duration> saved_at_;
-  std::size_t failures_ = 0;  // In a row.
-  std::set<std::string> failures_told_;
   bool has_told_of_saving_ = false;  // Since the last failure.
   std::set<std::size_t> unknown_rows_;
   std::optional<std::string> model_;  // The last that an answer named. Empty if answers have named none.

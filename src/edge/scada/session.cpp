@@ -18,6 +18,7 @@ Session::Session(PointStates& states, SessionOptions options, Clocks now)
       link_(options.link, now.steady),
       now_(now.steady),
       answered_at_(now.steady) {
+  states.forget_analogs();
   for (const iec104::CommonAddress station : states.stations())
     scans_[station] = {.points = states.points_at(station), .due_at = now.steady};
 }

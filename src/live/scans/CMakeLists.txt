@@ -1,1 +1,1 @@
-meridian_library(scans meridian_cases meridian_gateway)
+meridian_library(scans meridian_scan meridian_gateway)

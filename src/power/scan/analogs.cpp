@@ -16,7 +16,7 @@ std::string_view to_string(Quantity quantity) {
   return quantity_names.at(static_cast<std::size_t>(quantity));
 }
 
-std::vector<Analog> read_analogs(tables::CsvReader table, const grid::Network& network) {
+std::vector<Analog> read_analogs(tables::CsvReader table, const grid::Network& network, const std::function<void(std::string_view)>& on_unknown) {
   const tables::Column time = table.column("time"), quantity = table.column("quantity"),
                        value = table.column("value"), sigma = table.column("sigma"),
                        quality = table.column("quality");
@@ -29,6 +29,7 @@ std::vector<Analog> read_analogs(tables::CsvReader table, const grid::Network& n
     if (name == quantity_names.end()) table.fail_cell(quantity, "mw, mvar or kv");
     Analog& analog =
         analogs.emplace_back(table.time(time), static_cast<Quantity>(name - quantity_names.begin()));
+    try {
     if (analog.quantity != Quantity::kv &&
         std::ranges::any_of(of_branch, [&](tables::Column column) { return table.has(column); })) {
       const grid::BranchEnd end = places.branch_end();
@@ -38,6 +39,12 @@ std::vector<Analog> read_analogs(tables::CsvReader table, const grid::Network& n
     } else {
       analog.bus = places.bus();
     }
+    } catch (const Error& error) {
+      if (!on_unknown) throw;
+      on_unknown(error.what());
+      analogs.pop_back();
+      continue;
+    }
     const std::string word = table.has(quality) ? table.keyword(quality) : "good";
     if (word != "good" && word != "doubtful" && word != "invalid")
       table.fail_cell(quality, "good, doubtful or invalid");
@@ -46,7 +53,7 @@ std::vector<Analog> read_analogs(tables::CsvReader table, const grid::Network& n
     analog.sigma = table.number(sigma);
     if (analog.sigma <= 0) table.fail_cell(sigma, "more than 0");
   }
-  if (analogs.empty()) table.fail("this table has no analogs");
+  if (analogs.empty() && !on_unknown) table.fail("this table has no analogs");
   return analogs;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "grid/network.hpp"
 #include "tables/csv_reader.hpp"
 
@@ -24,7 +26,8 @@ std::string_view to_string(Quantity quantity);
 inline const std::vector<std::string_view> required_analog_columns{"time", "quantity", "bus", "value",
                                                                    "sigma"};
 
-// Throws Error, naming the file, line and cause.
-std::vector<Analog> read_analogs(tables::CsvReader table, const grid::Network& network);
+// Throws Error, naming the file, line and cause. With `on_unknown`, a row whose place the network lacks is
+// passed over, and that gets the message.
+std::vector<Analog> read_analogs(tables::CsvReader table, const grid::Network& network, const std::function<void(std::string_view)>& on_unknown = {});
 
 }  // namespace meridian::scan

@@ -9,6 +9,14 @@ namespace meridian::scan {
 // What a channel reads by the snapshot. NaN unless it was used, and the snapshot's values give it.
 Complex fitted_phasor(const cases::Snapshot& snapshot, grid::ChannelIndex channel);
 
+// What recent estimates say of how far older readings still hold.
+struct Calm {
+  // By bus: since when the branches and metered flows around it have been as they are.
+  std::vector<Instant> since;
+  // How fast the voltages across the metered branches have been moving, as a root mean square.
+  double drift_pu_per_s = 0;
+};
+
 // Remembers enough of recent estimates to tell where an analog dates from before a switching or an event.
 class Disturbances {
  public:
@@ -17,8 +25,7 @@ class Disturbances {
   explicit Disturbances(Duration memory) : memory_(memory) {}
 
   void add(const cases::Snapshot& snapshot);  // In order of time.
-  // By bus: since when the branches and metered flows around it have been as this snapshot has them.
-  [[nodiscard]] std::vector<Instant> calm_since(const cases::Snapshot& snapshot) const;
+  [[nodiscard]] Calm calm_before(const cases::Snapshot& snapshot) const;
 
  private:
   struct Trace {
@@ -28,6 +35,7 @@ class Disturbances {
     std::vector<std::array<std::int32_t, 2>> ends;  // By branch: its buses' numbers, or zeros if it is open.
   };
   static Trace trace_of(const cases::Snapshot& snapshot);
+  [[nodiscard]] double drift_to(const Trace& now, const cases::Snapshot& snapshot) const;
 
   Duration memory_;
   std::deque<Trace> traces_;

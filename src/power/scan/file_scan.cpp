@@ -22,7 +22,7 @@ void FileScan::add(Instant time, const estimation::State& state) {
 ScanState FileScan::finish() const {
   if (state_.buses.empty()) throw Error("the readings have no timestamp for a scan state");
   const cases::Snapshot estimate = cases::snapshot_of(model_, time_, state_);
-  return Scanner(estimate, options_).scan(estimate, analogs_, disturbances_.calm_since(estimate));
+  return Scanner(estimate, options_).scan(estimate, analogs_, disturbances_.calm_before(estimate));
 }
 
 }  // namespace meridian::scan

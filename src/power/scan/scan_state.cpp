@@ -79,6 +79,12 @@ std::string_view to_string(Cause cause) {
   return words.at(static_cast<std::size_t>(cause));
 }
 
+ScanState without_analogs(cases::Snapshot estimate) {
+  ScanState state{.is_telemetered = std::vector<bool>(estimate.buses.size()), .from = estimate.time, .to = estimate.time};
+  state.snapshot = std::move(estimate);
+  return state;
+}
+
 void write_tables(const std::filesystem::path& folder, const ScanState& state) {
   write_file(folder / "scan.csv", scan_table(state));
   write_file(folder / "scan_measurements.csv", finding_table(state));

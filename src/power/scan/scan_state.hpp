@@ -46,6 +46,8 @@ struct ScanState {
   }
 };
 
+ScanState without_analogs(cases::Snapshot estimate);
+
 // Writes FOLDER/scan.csv and FOLDER/scan_measurements.csv.
 void write_tables(const std::filesystem::path& folder, const ScanState& state);
 

@@ -16,6 +16,10 @@ using solver::Want;
 constexpr double bad_score = 16;
 // Readings whose scores are this close can't be told apart, so they all go.
 constexpr double rival_share = 0.9;
+// A phasor is of the scan's own time, and the analogs may all be behind it. So they need more to outvote one.
+constexpr double bad_phasor_score = 100;
+// The analogs' lag adds up along the branches between a bus and the nearest phasors.
+constexpr double lagging_branches = 3;
 constexpr int test_rounds_max = 12, settling_steps_max = 8;
 constexpr double roughly_settled_pu = 0.01, settled_pu = 2e-4;
 constexpr double kv_min_pu = 0.5, kv_max_pu = 1.5, power_max_pu = 1e4;
@@ -30,16 +34,14 @@ class Scan {
  public:
   Scan(Equations& equations, cases::Snapshot estimate)
       : equations_(equations),
-        state_{.snapshot = std::move(estimate)},
+        state_(without_analogs(std::move(estimate))),
         readings_(equations.size()),
         sources_(equations.size()) {
-    state_.from = state_.to = estimate_.time;
-    state_.is_telemetered.resize(estimate_.buses.size());
     is_withheld_.resize(estimate_.buses.size());
   }
 
-  ScanState run(std::span<const Analog> analogs, Duration age_max, std::span<const Instant> calm_since) {
-    take_analogs(analogs, age_max, calm_since);
+  ScanState run(std::span<const Analog> analogs, Duration age_max, const Calm& calm) {
+    take_analogs(analogs, age_max, calm.since);
     if (std::ranges::count(readings_, Reading::Kind::none, &Reading::kind) == std::ssize(readings_))
       return std::move(state_);
     equations_.start_from(estimate_);
@@ -51,7 +53,7 @@ class Scan {
     equations_.observe(readings_);
     settle(Want::everything, settled_pu);
     account_for_analogs();
-    conclude();
+    conclude(calm.drift_pu_per_s);
     return std::move(state_);
   }
 
@@ -188,9 +190,10 @@ class Scan {
   }
 
   // Unsigned data never evicts signed data.
-  [[nodiscard]] bool is_signed(RowIndex row) const {
+  [[nodiscard]] double limit_of(RowIndex row) const {
     const grid::Model& model = estimate_.model;
-    return row < std::ssize(model.channels) && model.stations[model.channels[row].station].is_signed();
+    if (row >= std::ssize(model.channels)) return bad_score;
+    return model.stations[model.channels[row].station].is_signed() ? solver::absent : bad_phasor_score;
   }
 
   // Each round suspects the worst readings of each neighbourhood. A gross error smears, so a suspect that
@@ -201,11 +204,12 @@ class Scan {
     bool any_came_back = false;
     for (RowIndex row = 0; row < equations_.size(); ++row) {
       Reading& reading = readings_[row];
-      if (reading.kind == Reading::Kind::none || is_signed(row)) continue;
+      if (reading.kind == Reading::Kind::none) continue;
       const Misfit misfit = equations_.misfit(row, reading);
-      if (!reading.is_suspect || misfit.score() > bad_score) misfits[row] = misfit;
-      if (!reading.is_suspect && misfit.score() > bad_score) failing.push_back(row);
-      if (!reading.is_suspect || !misfit.is_testable || misfit.score() > bad_score || came_back[row])
+      const bool fails = misfit.score() > limit_of(row);
+      if (!reading.is_suspect || fails) misfits[row] = misfit;
+      if (!reading.is_suspect && fails) failing.push_back(row);
+      if (!reading.is_suspect || !misfit.is_testable || fails || came_back[row])
         continue;
       reading.is_suspect = false;
       any_came_back = came_back[row] = true;
@@ -255,7 +259,7 @@ class Scan {
     for (RowIndex row = 0; row < equations_.size(); ++row) {
       if (readings_[row].kind == Reading::Kind::none) continue;
       const Misfit misfit = equations_.misfit(row, readings_[row]);
-      if (misfit.score() > estimation::alarm_score && !is_signed(row))
+      if (misfit.score() > std::max(estimation::alarm_score, limit_of(row)))
         equations_.for_each_bus(row, [&](BusIndex bus) { is_withheld_[bus] = true; });
       for (const Analog* analog : sources_[row]) {
         if (analog == nullptr) continue;
@@ -263,6 +267,7 @@ class Scan {
         if (!is_used || !misfit.is_testable) note(analog, is_used ? Cause::untested : Cause::no_angle);
         if (!is_used) continue;
         ++state_.analogs_used;
+        age_squares_ += square(to_seconds(analog->time - estimate_.time));
         state_.from = std::min(state_.from, analog->time);
         state_.to = std::max(state_.to, analog->time);
       }
@@ -271,7 +276,8 @@ class Scan {
 
   // The buses that stay must hold their neighbours too, or the branches between would show false flows. That
   // moves the others off the best fit, by an amount that is independent of its error.
-  void conclude() {
+  void conclude(double drift_pu_per_s) {
+    const double lag_variance = square(lagging_branches * drift_pu_per_s) * age_squares_ / std::max<double>(state_.analogs_used, 1);
     std::vector<Complex> best_pu;
     std::vector<double> variances;
     for (BusIndex bus = 0; bus < std::ssize(estimate_.buses); ++bus) {
@@ -287,7 +293,7 @@ class Scan {
     std::vector<bool> is_solved(variances.size());
     for (BusIndex bus = 0; bus < std::ssize(variances); ++bus) {
       const double sigma_pu =
-          std::sqrt(variances[bus] + std::norm(equations_.voltage_pu(bus) - best_pu[bus]));
+          std::sqrt(variances[bus] + lag_variance + std::norm(equations_.voltage_pu(bus) - best_pu[bus]));
       is_solved[bus] = equations_.has_value(bus) && sigma_pu <= estimation::observable_sigma_max_pu;
       if (is_solved[bus]) publish(bus, sigma_pu);
     }
@@ -323,14 +329,15 @@ class Scan {
   const grid::Network& network_ = estimate_.model.network;
   std::vector<Reading> readings_;  // By row.
   std::vector<Source> sources_;    // By row.
+  double age_squares_ = 0;  // Of the analogs that are used, in seconds.
   std::vector<bool> is_withheld_;  // By bus.
 };
 
 }  // namespace
 
 ScanState Scanner::scan(cases::Snapshot estimate, std::span<const Analog> analogs,
-                        std::span<const Instant> calm_since) {
-  return Scan(equations_, std::move(estimate)).run(analogs, options_.age_max, calm_since);
+                        const Calm& calm) {
+  return Scan(equations_, std::move(estimate)).run(analogs, options_.age_max, calm);
 }
 
 }  // namespace meridian::scan

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "scan/disturbances.hpp"
 #include "scan/equations.hpp"
 #include "scan/scan_state.hpp"
 
@@ -17,12 +18,12 @@ class Scanner {
   Scanner(const cases::Snapshot& snapshot, ScanOptions options)
       : options_(options), equations_(snapshot, options.model_error) {}
 
-  // Of several analogs of one point, the one nearest in time counts. `calm_since` is from Disturbances.
+  // Of several analogs of one point, the one nearest in time counts.
   //
   // The result has every anchored and checked bus, and every bus with a bound, exactly as the estimate has
   // it.
   ScanState scan(cases::Snapshot estimate, std::span<const Analog> analogs,
-                 std::span<const Instant> calm_since);
+                 const Calm& calm);
 
  private:
   ScanOptions options_;

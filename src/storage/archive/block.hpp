@@ -33,14 +33,18 @@ using Stream = std::uint32_t;
 constexpr Stream estimate_streams = 1 << 16;
 // After those, one for each cell's gaps: see gaps.hpp.
 constexpr Stream gap_streams = estimate_streams + grid::cells_max * window_slots;
+// Then a window's worth for SCADA's analogs, by the slot of their arrival: see analog_blocks.hpp.
+constexpr Stream analog_streams = gap_streams + grid::cells_max;
 // And one for each station's sightings: see frames/sighting.hpp.
 constexpr Stream sighting_streams = 1 << 18;
-static_assert(gap_streams + grid::cells_max <= sighting_streams);
+static_assert(analog_streams + window_slots <= sighting_streams);
 constexpr Stream stream_end = sighting_streams + estimate_streams;
 constexpr Stream gap_stream(CellId cell) { return gap_streams + cell - 1; }
 constexpr Stream sighting_stream(StationId station) { return sighting_streams + station; }
 constexpr bool holds_sightings(Stream stream) { return stream >= sighting_streams; }
-// Or gaps.
+constexpr Stream analog_stream(Slot slot) { return analog_streams + slot % window_slots; }
+constexpr bool holds_analogs(Stream stream) { return stream >= analog_streams && !holds_sightings(stream); }
+// Or gaps or analogs, which are kept, repaired and backed up with them.
 constexpr bool holds_estimates(Stream stream) {
   return stream >= estimate_streams && !holds_sightings(stream);
 }

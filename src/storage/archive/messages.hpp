@@ -27,6 +27,7 @@ enum class Content : std::uint8_t {
   packed_frames,   // Packed, without tags: each frame has the last configuration sent for its station.
   frame_query,     // One FrameQuery.
   gap,             // One Item, as gaps.hpp has it.
+  analogs,         // One Item, as analog_blocks.hpp has it.
 };
 
 // "Have you got these, from their stations' other path?" The answer has a Holding.

@@ -14,6 +14,7 @@ inline std::size_t shard_count_of(const site::ShardMap& layout) { return layout.
 // A cell's estimates go round its group's shards. Those from before the site had groups go round all.
 std::size_t shard_of(BlockKey key, const auto& layout) {
   if (!holds_estimates(key.stream)) return layout.shard_of(station_of(key.stream));
+  if (holds_analogs(key.stream)) return 0;
   const site::Grouping& grouping = layout.grouping;
   const std::size_t turn = key.stream - estimate_streams;
   if (grouping.groups.empty() || key.window < window_of(grouping.from_slot))

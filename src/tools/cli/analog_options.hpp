@@ -11,13 +11,11 @@ struct AnalogOptions {
   double age_s = to_seconds(scan::ScanOptions{}.age_max);
 
   void declare(CLI::App& app, const std::string& purpose) {
-    CLI::Option* analogs =
-        app.add_option("--analogs", file, "analogs.csv: SCADA's MW, Mvar and kV, " + purpose);
+    app.add_option("--analogs", file, "analogs.csv: SCADA's MW, Mvar and kV, " + purpose);
     app.add_option("--analog-age", age_s,
                    "Seconds between an analog and the estimate, beyond which it is stale")
         ->check(CLI::Range(0.0, 600.0))
-        ->capture_default_str()
-        ->needs(analogs);
+        ->capture_default_str();
   }
 
   [[nodiscard]] scan::ScanOptions with(double model_error) const {

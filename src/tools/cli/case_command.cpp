@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "cases/solved_case.hpp"
 #include "cli/analog_options.hpp"
 #include "cli/archive_options.hpp"
@@ -7,6 +9,7 @@
 #include "operations/temporary_folder.hpp"
 #include "scan/file_scan.hpp"
 #include "scans/past_snapshots.hpp"
+#include "scans/scan_reader.hpp"
 
 namespace meridian::cli::case_command {
 namespace {
@@ -17,7 +20,7 @@ struct Options {
   ArchiveOptions archive;
   ReadingsOptions files;
   AnalogOptions analogs;
-  bool is_steady = false;
+  bool is_steady = false, is_estimate_only = false;
   std::string at;
   std::filesystem::path out;
 };
@@ -61,11 +64,25 @@ cases::Snapshot told(scan::ScanState state) {
 }
 
 cases::Snapshot from_site(Options& options) {
-  const Instant time = parse_time_option("--at", options.at, wall_clock());
-  std::optional<cases::Snapshot> snapshot = scans::archived_snapshot(options.archive.reader(), time);
-  if (!snapshot)
-    throw Error("the stores that answer have no estimate of the second up to {}", format_time(time));
-  return *std::move(snapshot);
+  archive::ArchiveReader& stores = options.archive.reader();
+  const Instant now = wall_clock(), time = parse_time_option("--at", options.at, now);
+  const auto require = [&](bool has_estimate) {
+    if (!has_estimate) throw Error("the stores that answer have no estimate of the second up to {}", format_time(time));
+  };
+  require(time < now + 1s);
+  std::this_thread::sleep_for(time + scans::scan_delay - now);
+  std::optional<cases::Snapshot> estimate = scans::archived_snapshot(stores, time);
+  require(estimate.has_value());
+  if (options.is_estimate_only) return *std::move(estimate);
+  std::optional<scans::AnalogBatch> given;
+  if (const std::filesystem::path& file = options.analogs.file; !file.empty())
+    given = {estimate->whole->hash, scan::read_analogs({file, scan::required_analog_columns}, estimate->whole->network)};
+  scans::Scan scan = scans::ScanReader(from_seconds(options.analogs.age_s)).scan_at(stores, time, given ? &*given : nullptr);
+  require(scan.state.has_value());
+  const bool has_analogs = given || scan.state->analogs_used > 0 || !scan.state->findings.empty();
+  // Missing analogs can only cost values, which the case then names.
+  std::ignore = report(scan.completeness);
+  return has_analogs ? told(*std::move(scan.state)) : *std::move(estimate);
 }
 
 cases::Snapshot from_files(const Options& options) {
@@ -94,16 +111,17 @@ Command::Run define(CLI::App& app) {
   app.add_option("--out", options->out, "The case: .m for MATPOWER, .raw for PSS/E or .zip for CGMES")
       ->required();
   options->files.declare(app);
-  options->analogs.declare(app, "for a case of the scan state");
+  options->analogs.declare(app, "in place of any that a site has");
   app.add_flag("--steady", options->is_steady, "No reading was taken during a switching or a short circuit");
   // Either a site and a time, or the files, whose last timestamp it takes.
   CLI::Option* site = app.get_option("site")->required(false)->needs(at);
   CLI::Option* readings = app.get_option("--readings")->required(false)->excludes(site);
   at->needs(site);
+  app.add_flag("--no-analogs", options->is_estimate_only, "The estimate alone, though the site has fresh analogs")->needs(site)->excludes("--analogs");
   for (const char* name : {"--grid", "--stations", "--channels"})
     readings->needs(app.get_option(name)->required(false)->excludes(site));
   for (const char* name :
-       {"--breakers", "--limits", "--ranges", "--units", "--model-error", "--steady", "--analogs"})
+       {"--breakers", "--limits", "--ranges", "--units", "--model-error", "--steady"})
     app.get_option(name)->excludes(site);
   return [options, site, readings] {
     if (site->empty() && readings->empty())

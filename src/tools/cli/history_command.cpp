@@ -1,5 +1,6 @@
 #include "cli/archive_options.hpp"
 #include "cli/bus_option.hpp"
+#include "cli/scan_output.hpp"
 #include "client/json.hpp"
 #include "gateway/retelling.hpp"
 #include "tables/csv_writer.hpp"
@@ -10,6 +11,7 @@ namespace {
 Command::Run define(CLI::App& app) {
   struct Options : ArchiveOptions {
     std::vector<std::string> buses{"all"};
+    bool scans = false;
   };
   auto options = std::make_shared<Options>();
   options->add_site(app);
@@ -17,11 +19,16 @@ Command::Run define(CLI::App& app) {
   app.add_option("--buses", options->buses, "all, none, or numbers and names (default: all)")
       ->delimiter(',')
       ->allow_extra_args(false);
+  app.add_flag("--scans", options->scans, "A scan state for every 4 s, in place of estimates");
 
   return [options] {
     const archive::SlotRange range = options->query().range;
     wire::Filter filter;
     choose_buses(options->named(range), options->buses, filter);
+    if (options->scans) {
+      const SlotRate rate = options->reader().site()->settings.rate;
+      return print_past_scans(options->reader(), rate.time_of(range.from), rate.time_of(range.until), filter);
+    }
     const auto print = tables::CsvWriter::standard_output();
     const site::SitePtr site = options->reader().site();
     // A bus that was added or removed within the span is only left out where the model lacks it.

@@ -5,6 +5,7 @@
 #include "base/log.hpp"
 #include "cli/command.hpp"
 #include "operations/access/access.hpp"
+#include "scada/analog_poster.hpp"
 #include "scada/poster.hpp"
 #include "scada/server_reader.hpp"
 #include "site/history/history.hpp"
@@ -21,7 +22,7 @@ struct Options {
   double t1_s = to_seconds(link.t1), t2_s = to_seconds(link.t2), t3_s = to_seconds(link.t3);
   double scan_s = to_seconds(scada::SessionOptions{}.scan_interval);
   double stale_after_s = to_seconds(scada::PosterOptions{}.stale_after);
-  double utc_offset_hours = 0;
+  double utc_offset_hours = 0, analog_lag_s = 2;
 };
 
 // A trial site's HTTP port has no TLS, and so takes no certificate. There all copies of the command share a
@@ -61,6 +62,8 @@ int run(const Options& options) {
   auto rows = scada::read_points(tables::CsvReader(options.points, scada::required_point_columns));
   const site::SitePtr site = changes::open_current_site(options.site);
   find_subjects(rows, switching::Points(site->model_at(site->slot_at(wall_clock()))));
+  const auto is_position = [](const scada::PointRow& row) { return row.analog.empty(); };
+  const bool has_positions = std::ranges::any_of(rows, is_position), has_analogs = !std::ranges::all_of(rows, is_position);
   scada::PointStates states(std::move(rows), from_seconds(options.utc_offset_hours * 3600), wall_clock());
   scada::PosterOptions posting = access_to(*site);
   posting.feeder =
@@ -71,15 +74,21 @@ int run(const Options& options) {
 
   net::Loop loop;
   loop.stop_on_signals();
-  scada::Poster poster(loop, *site, posting, states);
+  std::optional<scada::Poster> poster;
+  std::optional<scada::AnalogPoster> analog_poster;
+  if (has_positions) poster.emplace(loop, *site, posting, states);
+  if (has_analogs) analog_poster.emplace(loop, *site, scada::Access{posting.tls, posting.token}, states, from_seconds(options.analog_lag_s));
   const scada::ServerReader reader(loop, servers, {link, from_seconds(options.scan_s), posting.stale_after},
-                                   states, [&] { poster.offer(reader.is_current()); });
+                                   states, [&] {
+    if (poster) poster->offer(reader.is_current());
+    if (analog_poster) analog_poster->offer();
+  });
   loop.run();
   return 0;
 }
 
 const Command command(
-    "scada", "Follow switches, taps and shunts from an IEC 60870-5-104 server",
+    "scada", "Follow switches, taps, shunts and analogs from an IEC 60870-5-104 server",
     [](CLI::App& app) -> Command::Run {
       const auto options = std::make_shared<Options>();
       app.add_option("site", options->site, "The site's folder, or a user's bundle")->required();
@@ -95,6 +104,7 @@ const Command command(
           "Seconds without the server's word after which the site shows the feed as stale");
       add("--utc-offset", options->utc_offset_hours, -14.0, 14.0,
           "Hours by which the server's time tags are ahead of UTC in winter");
+      add("--analog-lag", options->analog_lag_s, 0.0, 8.0, "Seconds by which the server's analogs may trail the grid");
       add("--t1", options->t1_s, 1.0, 255.0, "Seconds to wait for the server's answer");
       add("--t2", options->t2_s, 0.1, 255.0, "Seconds after which to acknowledge");
       add("--t3", options->t3_s, 1.0, 86'400.0, "Seconds of silence after which to test the link");

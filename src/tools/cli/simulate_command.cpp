@@ -22,7 +22,7 @@ struct Options {
   simulation::FleetOptions fleet;
   std::vector<int> part{1, 1};
   std::filesystem::path record;
-  bool only_departures = false;
+  bool only_departures = false, has_analogs = false;
   std::optional<double> seconds;
   std::string concentrator;
 };
@@ -44,6 +44,7 @@ bool play(const site::SitePtr& site, const Options& options, operations::Childre
     if (cell < 1 || cell > site->cell_count()) throw Error("the site has no cell {}", cell);
   }
   simulation::Simulation simulation(site, options.world, options.fleet);
+  if (options.has_analogs) simulation.play_analogs();
   const Duration began = net::steady_clock();
   Duration reported = began;
   FleetFigures recent;
@@ -112,6 +113,7 @@ const Command simulate("simulate", "Play a site's stations and attackers", [](CL
       ->expected(2)
       ->allow_extra_args(false)
       ->check(CLI::PositiveNumber);
+  app.add_flag("--analogs", options->has_analogs, "Also play SCADA's MW, Mvar and kV, for scan states");
   app.add_option("--seconds", options->seconds, "Stop after this long")->check(CLI::PositiveNumber);
   app.add_option("--record", options->record, "Write what becomes of every frame to this file");
   app.add_flag("--only-departures", options->only_departures, "Record only when each frame leaves")

@@ -6,6 +6,7 @@
 #include "alarms/event_json.hpp"
 #include "changes/change_client.hpp"
 #include "cli/bus_option.hpp"
+#include "cli/scan_output.hpp"
 #include "client/json.hpp"
 #include "client/signal_meter.hpp"
 #include "client/subscription.hpp"
@@ -20,7 +21,7 @@ namespace {
 
 struct WatchArguments {
   std::string site;
-  bool json = false, events = false;
+  bool json = false, events = false, scans = false;
   std::vector<std::string> buses, signals;
   double seconds = 0;
   client::Options options;
@@ -219,10 +220,15 @@ const Command command(
       app.add_flag("--two-gateways", arguments->options.hold_two_gateways,
                    "Take each record from two, using the first copy");
       app.add_option("--seconds", arguments->seconds, "Stop after this long");
+      CLI::Option* scans = app.add_flag("--scans", arguments->scans, "A scan state every 4 s, in place of estimates");
+      for (const char* name : {"--events", "--signals", "--areas", "--cells", "--every", "--corrections", "--gateway", "--two-gateways"})
+        scans->excludes(name);
       for (const char* name : {"--buses", "--signals", "--areas", "--cells", "--every", "--corrections",
                                "--gateway", "--two-gateways", "--differences"})
         app.get_option("--events")->excludes(name);
-      return [arguments] { return watch(*arguments); };
+      return [arguments] {
+        return arguments->scans ? watch_scans(arguments->site, arguments->buses, arguments->json, arguments->seconds) : watch(*arguments);
+      };
     });
 
 }  // namespace

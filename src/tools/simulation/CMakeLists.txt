@@ -10,6 +10,6 @@ file(CONFIGURE OUTPUT shipped_scenarios.inc CONTENT "@entries@" @ONLY)
 
 find_package(tomlplusplus REQUIRED)
 meridian_library(simulation meridian_estimation meridian_devices meridian_station meridian_concentrator meridian_changes
-                 meridian_switching)
+                 meridian_switching meridian_scans)
 target_include_directories(meridian_simulation SYSTEM PRIVATE ${KLU_INCLUDE_DIR} ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(meridian_simulation PRIVATE tomlplusplus::tomlplusplus)

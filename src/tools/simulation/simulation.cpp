@@ -77,6 +77,7 @@ Takeover Simulation::takeover_of(const std::string& concentrator) const {
 void Simulation::follow_script() {
   fleet_.set_world(script_.world());
   if (scada_) scada_->set_world(script_.world());
+  if (analogs_) analogs_->set_world(script_.world());
 }
 
 void Simulation::follow_site() {
@@ -86,6 +87,7 @@ void Simulation::follow_site() {
     site_ = site::load_site(site_->folder);
     fleet_.set_site(site_);
     if (scada_) scada_->set_site(site_);
+    if (analogs_) analogs_->set_site(site_);
   } catch (const Error& error) {
     log::warn("{}", error.what());
   }

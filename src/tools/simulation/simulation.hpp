@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/analog_feed.hpp"
 #include "simulation/scada_feed.hpp"
 #include "simulation/script.hpp"
 #include "simulation/stations/fleet.hpp"
@@ -30,6 +31,7 @@ class Simulation {
  public:
   Simulation(site::SitePtr site, WorldChoice choice, const FleetOptions& options);  // Throws Error.
 
+  void play_analogs() { analogs_.emplace(site_, script_.world()); }  // Throws Error.
   // As soon as it can, unless it has begun already.
   void begin_scenario();
   // Call it a few times a second. It logs each event as it is planned.
@@ -49,6 +51,7 @@ class Simulation {
   Script script_;
   Fleet fleet_;
   std::optional<ScadaFeed> scada_;
+  std::optional<AnalogFeed> analogs_;
   std::filesystem::file_time_type changes_seen_;
   std::size_t plots_announced_ = 0;
   std::set<std::string> taken_over_;

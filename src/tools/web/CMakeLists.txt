@@ -1,4 +1,4 @@
-meridian_library(web meridian_alarms meridian_switching meridian_client meridian_gateway meridian_archive meridian_changes meridian_operations)
+meridian_library(web meridian_scans meridian_alarms meridian_switching meridian_client meridian_gateway meridian_archive meridian_changes meridian_operations)
 
 # The console is bundled from Debian's JavaScript packages, and compiled in by pages.cpp.
 find_program(ESBUILD esbuild REQUIRED)

@@ -18,6 +18,7 @@
 #include "web/onsets.hpp"
 #include "web/pages.hpp"
 #include "web/queries.hpp"
+#include "web/scan_queries.hpp"
 #include "web/signals.hpp"
 #include "web/timeliness.hpp"
 #include "web/topology_queries.hpp"
@@ -72,7 +73,9 @@ class Frontend final : public node::Frontend {
         queries_(loop, site_->credential_of(name_), 4, Precedence::low, 4),
         exports_(loop, site_->credential_of(name_), 4, Precedence::background, 4),
         changes_(loop, site_->credential_of(name_), 1),
-        reports_(loop, site_->credential_of(name_), 4, Precedence::low) {
+        reports_(loop, site_->credential_of(name_), 4, Precedence::low),
+        analogs_(loop, site_->credential_of(name_), 2, Precedence::low),
+        scans_(loop, site_->credential_of(name_), 1, Precedence::background) {
     if (!self.relay) monitor();
   }
 
@@ -102,7 +105,7 @@ class Frontend final : public node::Frontend {
     incidents_text_.reset();
     // A change that is under way may have been taken, and gets its true answer. One that waits is refused in
     // its turn.
-    for (QueryPool* pool : {&models_, &statuses_, &queries_, &exports_, &reports_})
+    for (QueryPool* pool : {&models_, &statuses_, &queries_, &exports_, &reports_, &analogs_, &scans_})
       pool->drop_revoked(*site_);
     hand_over_streams();
     if (watch_) watch_->set_site(site_);
@@ -387,6 +390,7 @@ class Frontend final : public node::Frontend {
       return exports_.submit(exchange, std::move(request), get_estimate_tables);
     static const std::map<std::string, Query> queries{{"GET /api/v1/estimates", get_estimates},
                                                       {"GET /api/v1/events", get_events},
+{"GET /api/v1/analogs", get_analogs},
                                                       {"GET /api/v1/trend", get_trend},
                                                       {"GET /api/v1/changes", get_changes},
                                                       {"GET /api/v1/completeness", get_completeness}};
@@ -394,6 +398,9 @@ class Frontend final : public node::Frontend {
     if (call == "GET /api/v1/topology")
       return queries_.submit(exchange, std::move(request),
                              std::bind_front(&TopologyQueries::get, &topology_));
+    if (call == "GET /api/v1/scan")
+      return scans_.submit(exchange, std::move(request), std::bind_front(&ScanQueries::get, &scan_queries_));
+    if (call == "POST /api/v1/analogs") return take_analogs(exchange, std::move(request));
     const bool reports = call == "POST /api/v1/topology";
     if (!reports && call != "POST /api/v1/changes") throw HttpError(404, "there is nothing at this address");
     // No other site's page can send this type without a preflight, which only gateways are granted.
@@ -408,6 +415,14 @@ class Frontend final : public node::Frontend {
     // Its next request would be in doubt too.
     if (request.may_have_waited) exchange->common_reply_headers.emplace("Connection", "close");
     reports_.submit(exchange, std::move(request), std::bind_front(&TopologyQueries::post, &topology_));
+  }
+
+  void take_analogs(const ExchangePtr& exchange, Request request) {
+    // Like JSON, this type needs a preflight.
+    if (!header(*exchange, "content-type").starts_with("text/csv")) throw HttpError(415, "the body must be text/csv");
+    if (!may_report(*site_, request.user))
+      throw HttpError(403, "this needs an operator, or a token from `meridian user add --role scada`");
+    analogs_.submit(exchange, std::move(request), post_analogs);
   }
 
   // Every console asks every second, and a storm makes the list long.
@@ -505,8 +520,9 @@ class Frontend final : public node::Frontend {
   Duration incidents_described_{};
   Timeliness timeliness_;
   TopologyQueries topology_{site_, tls_};
+  ScanQueries scan_queries_;
   // Apart, so that no export and no frozen node holds up a console or an operator.
-  QueryPool models_, statuses_, queries_, exports_, changes_, reports_;
+  QueryPool models_, statuses_, queries_, exports_, changes_, reports_, analogs_, scans_;
   std::list<Feed> feeds_;  // That of no particular cells is the whole grid's.
   net::Timer hand_over_{loop_, [this] { hand_over_streams(); }};
   net::Timer restart_{loop_, [this] { restart_feeds(); }};

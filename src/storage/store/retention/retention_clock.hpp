@@ -56,7 +56,7 @@ class RetentionClock {
 
   void on_tick(Instant now);
   void on_item(archive::Stream stream, Slot slot) {
-    if (archive::holds_sightings(stream)) return;
+    if (archive::holds_sightings(stream) || archive::holds_analogs(stream)) return;
     Slot& newest = archive::holds_estimates(stream) ? newest_estimate_ : newest_by_station_[stream];
     if (newest == 0 && slot > 0 && !archive::holds_estimates(stream)) heard_.push_back(stream);
     newest = std::max(newest, slot);

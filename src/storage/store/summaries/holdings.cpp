@@ -110,6 +110,7 @@ std::optional<Holdings::Prints> Holdings::prints_of(const site::Site& site, Fami
   const std::vector<archive::BlockInfo> blocks = segment_store_.list(window).blocks;
   OfWindow held{segment_store_.prints_of(window, blocks)};
   for (const archive::BlockInfo& block : blocks) {
+    if (archive::holds_analogs(block.stream)) continue;  // No summary is made of them.
     Prints& prints = held.families[Family::of_stream(block.stream, site)];
     (archive::holds_sightings(block.stream)
          ? prints.sightings

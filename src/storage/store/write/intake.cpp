@@ -1,5 +1,6 @@
 #include "store/write/intake.hpp"
 
+#include "archive/analog_blocks.hpp"
 #include "archive/gaps.hpp"
 #include "archive/quorum.hpp"
 #include "frames/sighting.hpp"
@@ -37,6 +38,13 @@ BlockKey key_of(const wire::FrameRecord& record) {
 node::Metric& frame_counter(node::Host& host, std::string_view outcome) {
   return host.metric(node::MetricType::counter, "meridian_store_frames_total", "Frames offered to this store",
                      fmt::format(R"(outcome="{}")", outcome));
+}
+
+// A gateway's own connections come as a user's do.
+bool may_write_analogs(node::Host& host, node::Peer from) {
+  const Identity* identity = host.identity_of(from);
+  const Role role = identity != nullptr ? identity->role : from.role;
+  return role == Role::gateway || role == Role::operator_ || role == Role::administrator;
 }
 
 bool may_have_other_places(const wire::FrameRecord& record) {
@@ -114,7 +122,8 @@ void Intake::on_write(Instant now, node::Peer from, const archive::Write& write)
     const bool is_query = parcel.content == archive::Content::frame_query;
     const bool has_frames = is_query || parcel.content == archive::Content::frames ||
                             parcel.content == archive::Content::packed_frames;
-    if (from.role != (has_frames ? Role::concentrator : Role::estimator)) {
+    const bool has_analogs = parcel.content == archive::Content::analogs;
+    if (has_analogs ? !may_write_analogs(host_, from) : from.role != (has_frames ? Role::concentrator : Role::estimator)) {
       throw Malformed("a {} may not write that to a store", to_string(from.role));
     }
     if (parcel.shard >= site_->shards.size() ||
@@ -130,6 +139,8 @@ void Intake::on_write(Instant now, node::Peer from, const archive::Write& write)
       take_query(now, from, parcel, accepting);
     } else if (has_frames) {
       take_frames(now, from, parcel, accepting);
+    } else if (accepting && has_analogs) {
+      take_analogs(now, from, parcel);
     } else if (accepting) {
       take_estimate(now, from, parcel);
     } else {
@@ -170,6 +181,28 @@ void Intake::take_estimate(Instant now, node::Peer from, const archive::Parcel& 
   } else if (block == nullptr || !block->contains(item)) {
     insert(now, stream, item, nullptr);
     estimates_new_ += is_gap ? 0 : 1;
+  }
+  next_commit_[from].written.answers.push_back({parcel.id, Answer::synced});
+}
+
+// They are filed by their arrival, so their block is always open, and its limit bounds their rate.
+void Intake::take_analogs(Instant now, node::Peer from, const archive::Parcel& parcel) {
+  const auto sent = decode<archive::Item>(parcel.items);
+  const SlotRate rate = site_->settings.rate;
+  if (parcel.shard != 0 || sent.slot < 0 || sent.slot >= archive::first_slot_of(archive::window_end) ||
+      sent.slot != archive::analog_slot(rate, rate.time_of(sent.slot)))
+    throw Malformed("analogs are filed in the wrong place");
+  const archive::Item item{.slot = sent.slot, .body = sent.body};
+  const BlockKey key{archive::window_of(item.slot), archive::analog_stream(item.slot)};
+  const archive::Block* block = open_.find(key);
+  if (block == nullptr || !block->contains(item)) {
+    const std::size_t bytes = (block != nullptr ? block->content_bytes() : 0) + item.body.size();
+    if (std::chrono::abs(now - rate.time_of(item.slot)) > archive::analogs_filed_within ||
+        !open_.is_live(now, key.window) || keeper_.is_restoring(item.slot) ||
+        bytes > archive::analog_bytes_a_second(site_->models.largest().network) ||
+        (block != nullptr && block->size() >= archive::analog_items_a_second))
+      return answer_now(from, parcel.id, Answer::busy);
+    insert(now, key.stream, item, nullptr);
   }
   next_commit_[from].written.answers.push_back({parcel.id, Answer::synced});
 }

@@ -57,6 +57,7 @@ class Intake {
   bool answer_if_ready(Instant now, const Query& query);
   void read_former_routes();
   void take_estimate(Instant now, node::Peer from, const archive::Parcel& parcel);
+  void take_analogs(Instant now, node::Peer from, const archive::Parcel& parcel);
   void parse_frames(Instant now, NodeId concentrator, const archive::Parcel& parcel, ByteView items,
                     std::vector<Frame>& frames);
   [[nodiscard]] std::vector<Slot> other_places_of(Instant now, const wire::FrameRecord& record) const;
