@@ -143,6 +143,7 @@ Each entry is about one design decision. It gives the problem, the options that 
 - [Finding the fewest stations](placement.md)
 - [Which cause a misfit has](commissioning-causes.md)
 - [Calibrating instruments and lines](calibration.md)
+- [Scan states and solved cases](scan-states.md)
 
 ## Changes, access, backups and upgrades
 

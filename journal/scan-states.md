@@ -52,3 +52,13 @@ In the cases of ACTIVSg2000 and the Polish grid, 99% of the flows were within 1.
 `scan_bench` took 134 to 194 ms of one core for a scan of 11,000 buses and 72,829 analogs, on a busy machine. Analysing a new network first took 292 ms more.
 
 A wrong guess: the first run on the generated grid had only 95% within three sigmas. The trial had moved taps that this model declares fixed. A tap that is wrongly declared fixed does spoil a scan state.
+
+## A running site
+
+Only the analogs are stored. A scan state is a function of the archive: the estimate at its time, the analogs that had arrived by then, and one estimate a second in between. The other design was one gateway that makes and stores scan states. That takes a fenced writer, a second stored format and a failover that costs a scan. Here nothing is lost when a gateway dies, and a site where nobody asks does no solving. The price is that each watcher does the work itself, and that a later release may give other values for a past time.
+
+Analogs are blocks of the archive's first shard, filed by the second of their arrival, so repair and retention treat them as they do estimates. The logbook would have been less work, but it holds 64 MB, which is minutes of a large grid's analogs. Reads of them count the stores that answer, and don't check receipts.
+
+The first rule for a disturbance was a change of a metered flow by 10 MVA and 10%. The simulator's ambient drift took one tie line from 47 to 86 MW in 8 s, and so cost up to 57% of the buses their values in calm. A change must now also move the voltage across its branch by 0.005 pu, and one of Mvar alone reaches two branches and not six. Most calm scans of 400 buses then had 397 or 399 values. One, just after the site's start, had 280.
+
+With that drift, analogs that all lag by 2 s outvoted up to 13 sound PMU currents, and only 95.6% of the buses were within three sigmas. Now it takes ten sigmas to leave a phasor out, and sigmas grow with the measured drift times the analogs' age. The two were changed together, and the factor of three in the second was chosen by eye. The next two runs, of three scans each, had 98.2% and 99.2% within three sigmas, and 99.9% and 99.7% within 0.01 pu, with 99.75% of the buses valued. So a running site does not always reach the aim of 99% within three sigmas. The simulator also steps some taps every 2 s, which may be the cause. No running site of over 400 buses was tried.

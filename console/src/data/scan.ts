@@ -35,5 +35,9 @@ export function scanPicture({ grid, estimate }: Picture, scan: ScanRecord): Pict
     isOut(byte) ? byte : Math.max(statusOf(status[from[row]]), statusOf(status[to[row]])),
   );
   const buses = { ...estimate.buses, status, vm, va };
-  return { grid, telemetered, estimate: { ...estimate, buses, flows: { status: lines, mw: none, mvar: none } } };
+  return {
+    grid,
+    telemetered,
+    estimate: { ...estimate, buses, flows: { status: lines, mw: none, mvar: none } },
+  };
 }

@@ -154,7 +154,10 @@ function Legend({ ramp, hasTelemetered }: { ramp?: Ramp; hasTelemetered: boolean
       )}
       {hasTelemetered && (
         <span>
-          <i className="swatch" style={{ color: telemeteredColour }}>○</i>telemetered
+          <i className="swatch" style={{ color: telemeteredColour }}>
+            ○
+          </i>
+          telemetered
         </span>
       )}
       <span>

@@ -49,7 +49,8 @@ export function colouringOf(picture: Picture, mode: Mode): Colouring {
   switch (mode) {
     case "status":
       return {
-        bus: (row) => (picture.telemetered?.[row] ? telemeteredColour : statusColours[statusOf(buses.status[row])]),
+        bus: (row) =>
+          picture.telemetered?.[row] ? telemeteredColour : statusColours[statusOf(buses.status[row])],
         line: (row) => statusColours[statusOf(flows.status[row])],
       };
     case "voltage":

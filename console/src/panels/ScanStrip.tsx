@@ -15,8 +15,10 @@ export function ScanStrip({ scan, failure }: { scan?: ScanRecord; failure?: stri
   return (
     <p className="strip scan" role="status">
       The map shows the scan state of {timeOfDay(scan.from)} to {timeOfDay(scan.to)} UTC, with{" "}
-      {counted(scan.counts.telemetered, "telemetered bus", "telemetered buses")} and {whole(scan.counts.unobservable)} without a value.
-      It uses {counted(scan.analogs_used ?? 0, "analog", "analogs")}, and leaves out {whole(scan.measurements?.length ?? 0)}. The panels stay live.
+      {counted(scan.counts.telemetered, "telemetered bus", "telemetered buses")} and{" "}
+      {whole(scan.counts.unobservable)} without a value. It uses{" "}
+      {counted(scan.analogs_used ?? 0, "analog", "analogs")}, and leaves out{" "}
+      {whole(scan.measurements?.length ?? 0)}. The panels stay live.
     </p>
   );
 }

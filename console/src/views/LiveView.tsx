@@ -33,7 +33,10 @@ export const LiveView = memo(function LiveView(props: {
     async (signal) => (showsScan ? gateways.get<ScanRecord>("scan", {}, signal) : undefined),
     showsScan ? scanRefreshMs : undefined,
   );
-  const scanned = useMemo(() => scan?.buses && scanPicture(picture, scan), [scan?.time, scan?.model, picture.grid]);
+  const scanned = useMemo(
+    () => scan?.buses && scanPicture(picture, scan),
+    [scan?.time, scan?.model, picture.grid],
+  );
   return (
     <>
       <div className="stage">

@@ -11,19 +11,21 @@ constexpr std::size_t analog_warnings_max = 1000;
 
 }  // namespace
 
-AnalogPoster::AnalogPoster(net::Loop& loop, const site::Site& site, Access access, const PointStates& states, Duration lag)
+AnalogPoster::AnalogPoster(net::Loop& loop, const site::Site& site, Access access, const PointStates& states,
+                           Duration lag)
     : states_(states),
       lag_(lag),
       caller_(loop, site, std::move(access), {"/api/v1/analogs", "text/csv", "analogs", analog_interval},
               {.body = [this] { return unsent_.back(); },
                .on_answer = std::bind_front(&AnalogPoster::take_answer, this),
                // The next gateway gets the present values at once.
-               .on_failure = [this] {
-                 has_told_of_saving_ = false;
-                 unsent_.clear();
-                 news_taken_ = 0;
-                 due_ = {};
-               },
+               .on_failure =
+                   [this] {
+                     has_told_of_saving_ = false;
+                     unsent_.clear();
+                     news_taken_ = 0;
+                     due_ = {};
+                   },
                .on_idle = [this] { offer(); }}) {}
 
 void AnalogPoster::offer() {
@@ -39,14 +41,17 @@ void AnalogPoster::offer() {
 bool AnalogPoster::take_answer(const std::string& status, const nlohmann::json& answer) {
   if (status != "200" || !answer.contains("saved")) return false;
   unsent_.pop_back();
-  if (!std::exchange(has_told_of_saving_, true)) log::info("analogs are being saved through {}", caller_.gateway());
+  if (!std::exchange(has_told_of_saving_, true))
+    log::info("analogs are being saved through {}", caller_.gateway());
   const auto warn_once = [&](const std::string& text) {
-    if (warnings_.size() < analog_warnings_max && warnings_.insert(text).second) log::warn("{}", tables::printable(text));
+    if (warnings_.size() < analog_warnings_max && warnings_.insert(text).second)
+      log::warn("{}", tables::printable(text));
   };
   // The line that each names is that of the request, which the user never sees.
   for (const std::string& reason : answer.value("unknown", std::vector<std::string>{}))
     warn_once("an analog is left out:" + reason.substr(std::min(reason.find(' '), reason.size())));
-  if (answer.value("ahead_of_clock", 0) > 0) warn_once("analogs are left out, as this machine's clock is ahead of the site's");
+  if (answer.value("ahead_of_clock", 0) > 0)
+    warn_once("analogs are left out, as this machine's clock is ahead of the site's");
   return true;
 }
 

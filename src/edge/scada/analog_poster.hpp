@@ -9,7 +9,8 @@ namespace meridian::scada {
 // own, so that no switch's report waits for a large table.
 class AnalogPoster {
  public:
-  AnalogPoster(net::Loop& loop, const site::Site& site, Access access, const PointStates& states, Duration lag);
+  AnalogPoster(net::Loop& loop, const site::Site& site, Access access, const PointStates& states,
+               Duration lag);
 
   void offer();  // Call it after news, and a few times a second.
 

@@ -13,7 +13,8 @@ constexpr std::size_t patience_doublings_max = 4;
 
 }  // namespace
 
-GatewayCaller::GatewayCaller(net::Loop& loop, const site::Site& site, Access access, Route route, Handlers handlers)
+GatewayCaller::GatewayCaller(net::Loop& loop, const site::Site& site, Access access, Route route,
+                             Handlers handlers)
     : loop_(loop),
       access_(std::move(access)),
       route_(std::move(route)),
@@ -38,10 +39,11 @@ void GatewayCaller::post() {
     if (access_.tls && (stream_->peer().role != Role::gateway || stream_->peer().name != gateway()))
       return try_another("another node answers at its address");
     const std::string body = handlers_.body();
-    stream_->write(as_bytes(fmt::format("POST {} HTTP/1.0\r\nHost: {}\r\n{}Content-Type: {}\r\nContent-Length: {}\r\n\r\n{}",
-                                        route_.path, gateways_.front().host,
-                                        access_.token.empty() ? "" : "Authorization: Bearer " + access_.token + "\r\n",
-                                        route_.content_type, body.size(), body)));
+    stream_->write(as_bytes(
+        fmt::format("POST {} HTTP/1.0\r\nHost: {}\r\n{}Content-Type: {}\r\nContent-Length: {}\r\n\r\n{}",
+                    route_.path, gateways_.front().host,
+                    access_.token.empty() ? "" : "Authorization: Bearer " + access_.token + "\r\n",
+                    route_.content_type, body.size(), body)));
   };
   const auto on_bytes = [this](ByteView bytes) {
     if (answer_.size() > answer_bytes_max) throw Malformed("its answer is too long");

@@ -76,9 +76,12 @@ void PointStates::take(Instant now, const iec104::Asdu& asdu) {
 
 void PointStates::take_analog(Instant now, Point& point, const iec104::Reading& reading) {
   const double value = reading.value * point.row.scale + point.row.offset;
-  const bool is_valid = !reading.is_invalid && reading.form >= iec104::Form::normalised && std::isfinite(value);
+  const bool is_valid =
+      !reading.is_invalid && reading.form >= iec104::Form::normalised && std::isfinite(value);
   point.analog = is_valid ? value : 0;
-  point.quality = !is_valid ? grid::Quality::invalid : reading.is_doubtful ? grid::Quality::doubtful : grid::Quality::good;
+  point.quality = !is_valid             ? grid::Quality::invalid
+                  : reading.is_doubtful ? grid::Quality::doubtful
+                                        : grid::Quality::good;
   point.is_scanned = true;
   analogs_heard_at_[point.row.station] = now;
   ++analog_news_;
@@ -97,7 +100,8 @@ std::vector<std::string> PointStates::analog_tables(Duration lag) const {
   std::vector<std::string> parts;
   for (auto point = std::ranges::find_if(points_, has_value); point != points_.end();) {
     tables::CsvWriter table(tables::CsvWriter::append_to(parts.emplace_back()), header);
-    for (int rows = 0; rows < rows_max && point != points_.end(); ++rows, point = std::find_if(point + 1, points_.end(), has_value)) {
+    for (int rows = 0; rows < rows_max && point != points_.end();
+         ++rows, point = std::find_if(point + 1, points_.end(), has_value)) {
       table.cell(analogs_heard_at_.at(point->row.station) - lag);
       table.cell(tables::Fixed{*point->analog, 4});
       table.cell(qualities.at(static_cast<std::size_t>(point->quality)));

@@ -30,7 +30,7 @@ class PointStates {
   // An analog that stays within its dead band isn't sent again. So its last value holds for as long as its
   // station goes on sending analogs on the same link, and is dated `lag` before the last of those.
   void forget_analogs();
-  [[nodiscard]] std::uint64_t analog_news() const { return analog_news_; }  // It rises with each.
+  [[nodiscard]] std::uint64_t analog_news() const { return analog_news_; }   // It rises with each.
   [[nodiscard]] std::vector<std::string> analog_tables(Duration lag) const;  // As analogs.csv, in parts.
 
   [[nodiscard]] bool has_any_value() const { return last_turn_ > 0; }

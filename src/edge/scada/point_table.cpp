@@ -39,7 +39,8 @@ std::vector<PointRow> read_points(tables::CsvReader table) {
       if (const std::string word = table.keyword(quantity); word != "mw" && word != "mvar" && word != "kv")
         table.fail_cell(quantity, "mw, mvar or kv for an analog, and otherwise empty");
       if (table.number(sigma) <= 0) table.fail_cell(sigma, "more than 0");
-      if (!table.has(bus) && !table.has(equipment)) table.fail("give an analog's bus, or its equipment and end");
+      if (!table.has(bus) && !table.has(equipment))
+        table.fail("give an analog's bus, or its equipment and end");
       for (const tables::Column column : of_analog) row.analog.emplace_back(name_in(column));
       row.analog[1] = fmt::format("{:e}", table.number(sigma));  // This table may have decimal commas.
     } else if (table.has(equipment)) {

@@ -23,7 +23,8 @@ struct PointRow {
 };
 
 // What points.csv and analogs.csv have in common.
-inline const std::vector<std::string_view> analog_columns{"quantity", "sigma", "bus", "to_bus", "circuit", "branch", "equipment", "end"};
+inline const std::vector<std::string_view> analog_columns{"quantity", "sigma",  "bus",       "to_bus",
+                                                          "circuit",  "branch", "equipment", "end"};
 
 inline const std::vector<std::string_view> required_point_columns{"ioa"};
 

@@ -16,13 +16,15 @@ constexpr Duration poll_interval = 1s;
 Poster::Poster(net::Loop& loop, const site::Site& site, PosterOptions options, PointStates& states)
     : options_(std::move(options)),
       states_(states),
-      caller_(loop, site, {options_.tls, options_.token}, {"/api/v1/topology", "application/json", "reports", first_patience},
+      caller_(loop, site, {options_.tls, options_.token},
+              {"/api/v1/topology", "application/json", "reports", first_patience},
               {.body = [this] { return body(); },
                .on_answer = std::bind_front(&Poster::take_answer, this),
-               .on_failure = [this] {
-                 has_told_of_saving_ = false;
-                 states_.put_back(batch_);
-               },
+               .on_failure =
+                   [this] {
+                     has_told_of_saving_ = false;
+                     states_.put_back(batch_);
+                   },
                .on_idle = [this] { offer(is_current_); }}) {}
 
 void Poster::offer(bool is_current) {

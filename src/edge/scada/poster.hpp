@@ -38,7 +38,7 @@ class Poster {
 
   PointStates::Batch batch_;
   bool is_whole_ = false, ends_scan_ = false;  // Of the request that is under way.
-  bool is_current_ = false;  // As last offered.
+  bool is_current_ = false;                    // As last offered.
   bool was_asked_for_scan_ = false;
 
   std::optional<Duration> saved_at_;

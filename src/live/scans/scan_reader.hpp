@@ -19,8 +19,8 @@ struct Scan {
 };
 
 // A scan state is a function of the archive: of the estimate at its time, the analogs that had arrived by
-// then, and the estimates of the seconds between. So whoever asks works it out, and no node's failure can cost
-// one. This keeps what the next scan would read and analyse again.
+// then, and the estimates of the seconds between. So whoever asks works it out, and no node's failure can
+// cost one. This keeps what the next scan would read and analyse again.
 class ScanReader {
  public:
   explicit ScanReader(Duration age_max = scan::ScanOptions{}.age_max) : age_max_(age_max) {}

@@ -39,7 +39,9 @@ ScanJson exclusions_json(const scan::ScanState& state) {
   };
   for (const auto& [analog, cause] : state.findings) {
     if (cause == scan::Cause::untested) continue;
-    ScanJson json{{"time", format_time(analog.time)}, {"quantity", to_string(analog.quantity)}, {"bus", network.buses[analog.bus].number}};
+    ScanJson json{{"time", format_time(analog.time)},
+                  {"quantity", to_string(analog.quantity)},
+                  {"bus", network.buses[analog.bus].number}};
     if (analog.branch >= 0) json["branch"] = grid::key_of(network, analog.branch);
     if (!std::isnan(analog.value)) json["value"] = rounded(analog.value, 1e4);
     add(std::move(json), cause);
@@ -56,10 +58,14 @@ ScanJson exclusions_json(const scan::ScanState& state) {
 }  // namespace
 
 std::string to_json(const Scan& scan, const std::function<bool(std::int32_t)>& wants_bus) {
-  if (!scan.state) return ScanJson{{"type", "skipped"}, {"time", format_time(scan.time)}, {"by", "archive"}, {"reason", no_estimate}}.dump();
+  if (!scan.state)
+    return ScanJson{
+        {"type", "skipped"}, {"time", format_time(scan.time)}, {"by", "archive"}, {"reason", no_estimate}}
+        .dump();
   const scan::ScanState& state = *scan.state;
   ScanJson counts, buses = ScanJson::array();
-  for (const char* status : {"anchored", "checked", "unchecked", "telemetered", "contested", "unobservable"}) counts[status] = 0;
+  for (const char* status : {"anchored", "checked", "unchecked", "telemetered", "contested", "unobservable"})
+    counts[status] = 0;
   for (grid::BusIndex index = 0; index < std::ssize(state.snapshot.buses); ++index) {
     ++counts[std::string(state.status_of(index))].get_ref<ScanJson::number_integer_t&>();
     if (wants_bus(state.snapshot.model.network.buses[index].number)) buses.push_back(bus_json(state, index));
@@ -72,7 +78,8 @@ std::string to_json(const Scan& scan, const std::function<bool(std::int32_t)>& w
                 {"model", to_hex(state.snapshot.whole->hash)},
                 {"counts", std::move(counts)},
                 {"analogs_used", state.analogs_used},
-                {"analogs_unchecked", std::ranges::count(state.findings, scan::Cause::untested, &scan::AnalogFinding::cause)}};
+                {"analogs_unchecked",
+                 std::ranges::count(state.findings, scan::Cause::untested, &scan::AnalogFinding::cause)}};
   if (!scan.completeness.complete()) json["doubts"] = scan.completeness.doubts;
   json["buses"] = std::move(buses);
   json["measurements"] = exclusions_json(state);
@@ -85,14 +92,17 @@ std::string to_text(const Scan& scan, const std::function<bool(std::int32_t)>& w
   std::string text = fmt::format("{}  {}", format_time(scan.time), describe(*scan.state));
   text.pop_back();
   std::ranges::replace(text, '\n', ' ');
-  for (const std::string& doubt : scan.completeness.doubts) text += fmt::format(" It may be incomplete: {}.", doubt);
+  for (const std::string& doubt : scan.completeness.doubts)
+    text += fmt::format(" It may be incomplete: {}.", doubt);
   const grid::Captions captions(snapshot.whole->network);
   for (grid::BusIndex index = 0; index < std::ssize(snapshot.buses); ++index) {
     const std::int32_t number = snapshot.model.network.buses[index].number;
     if (!wants_bus(number)) continue;
-    text += fmt::format("\n  bus {:<32} {:<12}", tables::printable(captions.bus(number)), scan.state->status_of(index));
+    text += fmt::format("\n  bus {:<32} {:<12}", tables::printable(captions.bus(number)),
+                        scan.state->status_of(index));
     if (const estimation::BusState& bus = snapshot.buses[index]; snapshot.has_value(index))
-      text += fmt::format(" {:.4f} pu {:8.2f}°  sigma {:.4f}", std::abs(bus.voltage_pu), to_degrees(std::arg(bus.voltage_pu)), bus.sigma_pu);
+      text += fmt::format(" {:.4f} pu {:8.2f}°  sigma {:.4f}", std::abs(bus.voltage_pu),
+                          to_degrees(std::arg(bus.voltage_pu)), bus.sigma_pu);
   }
   return text;
 }

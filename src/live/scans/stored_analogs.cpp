@@ -27,7 +27,8 @@ Bytes encode_analogs(const Digest& model, Instant filed_at, std::span<const scan
     stored.kinds.push_back(static_cast<int>(analog.quantity) + 4 * static_cast<int>(analog.end));
     stored.buses.push_back(analog.bus);
     stored.branches.push_back(analog.branch);
-    stored.ages_ms.push_back(static_cast<std::int32_t>(std::clamp(std::ceil(to_milliseconds(filed_at - analog.time)), -age_max_ms, age_max_ms)));
+    stored.ages_ms.push_back(static_cast<std::int32_t>(
+        std::clamp(std::ceil(to_milliseconds(filed_at - analog.time)), -age_max_ms, age_max_ms)));
     stored.values.push_back(static_cast<float>(std::clamp(analog.value, -size_max, size_max)));
     stored.sigmas.push_back(static_cast<float>(std::min(analog.sigma, size_max)));
   }
@@ -35,17 +36,21 @@ Bytes encode_analogs(const Digest& model, Instant filed_at, std::span<const scan
 }
 
 AnalogBatch decode_analogs(ByteView body, Instant filed_at) {
-  if (body.empty() || body.front() != StoredAnalogs::current_format) throw Malformed("analogs are in an unknown format");
+  if (body.empty() || body.front() != StoredAnalogs::current_format)
+    throw Malformed("analogs are in an unknown format");
   const auto stored = decode<StoredAnalogs>(body);
-  for (const std::size_t size : {stored.buses.size(), stored.branches.size(), stored.ages_ms.size(), stored.values.size(), stored.sigmas.size()}) {
+  for (const std::size_t size : {stored.buses.size(), stored.branches.size(), stored.ages_ms.size(),
+                                 stored.values.size(), stored.sigmas.size()}) {
     if (size != stored.kinds.size()) throw Malformed("the columns of analogs differ in length");
   }
   AnalogBatch batch{stored.model};
   for (std::size_t row = 0; row < stored.kinds.size(); ++row) {
     const int kind = stored.kinds[row];
-    if (kind >= 8 || kind % 4 > static_cast<int>(scan::Quantity::kv)) throw Malformed("an analog is of an unknown kind");
-    batch.analogs.push_back({filed_at - stored.ages_ms[row] * 1ms, static_cast<scan::Quantity>(kind % 4), stored.buses[row],
-                             stored.branches[row], static_cast<grid::End>(kind / 4), stored.values[row], stored.sigmas[row]});
+    if (kind >= 8 || kind % 4 > static_cast<int>(scan::Quantity::kv))
+      throw Malformed("an analog is of an unknown kind");
+    batch.analogs.push_back({filed_at - stored.ages_ms[row] * 1ms, static_cast<scan::Quantity>(kind % 4),
+                             stored.buses[row], stored.branches[row], static_cast<grid::End>(kind / 4),
+                             stored.values[row], stored.sigmas[row]});
   }
   return batch;
 }

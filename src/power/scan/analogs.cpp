@@ -16,7 +16,8 @@ std::string_view to_string(Quantity quantity) {
   return quantity_names.at(static_cast<std::size_t>(quantity));
 }
 
-std::vector<Analog> read_analogs(tables::CsvReader table, const grid::Network& network, const std::function<void(std::string_view)>& on_unknown) {
+std::vector<Analog> read_analogs(tables::CsvReader table, const grid::Network& network,
+                                 const std::function<void(std::string_view)>& on_unknown) {
   const tables::Column time = table.column("time"), quantity = table.column("quantity"),
                        value = table.column("value"), sigma = table.column("sigma"),
                        quality = table.column("quality");
@@ -30,15 +31,15 @@ std::vector<Analog> read_analogs(tables::CsvReader table, const grid::Network& n
     Analog& analog =
         analogs.emplace_back(table.time(time), static_cast<Quantity>(name - quantity_names.begin()));
     try {
-    if (analog.quantity != Quantity::kv &&
-        std::ranges::any_of(of_branch, [&](tables::Column column) { return table.has(column); })) {
-      const grid::BranchEnd end = places.branch_end();
-      analog.branch = end.branch;
-      analog.end = end.end;
-      analog.bus = bus_at(network.branches[end.branch], end.end);
-    } else {
-      analog.bus = places.bus();
-    }
+      if (analog.quantity != Quantity::kv &&
+          std::ranges::any_of(of_branch, [&](tables::Column column) { return table.has(column); })) {
+        const grid::BranchEnd end = places.branch_end();
+        analog.branch = end.branch;
+        analog.end = end.end;
+        analog.bus = bus_at(network.branches[end.branch], end.end);
+      } else {
+        analog.bus = places.bus();
+      }
     } catch (const Error& error) {
       if (!on_unknown) throw;
       on_unknown(error.what());

@@ -28,6 +28,7 @@ inline const std::vector<std::string_view> required_analog_columns{"time", "quan
 
 // Throws Error, naming the file, line and cause. With `on_unknown`, a row whose place the network lacks is
 // passed over, and that gets the message.
-std::vector<Analog> read_analogs(tables::CsvReader table, const grid::Network& network, const std::function<void(std::string_view)>& on_unknown = {});
+std::vector<Analog> read_analogs(tables::CsvReader table, const grid::Network& network,
+                                 const std::function<void(std::string_view)>& on_unknown = {});
 
 }  // namespace meridian::scan

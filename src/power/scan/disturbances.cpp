@@ -52,13 +52,15 @@ void Disturbances::add(const cases::Snapshot& snapshot) {
 // Over about an analog's usual age. A step counts only up to the size at which the analogs around it go.
 double Disturbances::drift_to(const Trace& now, const cases::Snapshot& snapshot) const {
   constexpr Duration span = 2s;
-  const auto then = std::ranges::min_element(traces_, {}, [&](const Trace& trace) { return std::chrono::abs(now.time - span - trace.time); });
+  const auto then = std::ranges::min_element(
+      traces_, {}, [&](const Trace& trace) { return std::chrono::abs(now.time - span - trace.time); });
   if (then == traces_.end() || then->model != now.model || now.time - then->time < spacing) return 0;
   double sum = 0, count = 0;
   for (std::size_t index = 0; index < now.powers_pu.size(); ++index) {
     const grid::BranchIndex branch = snapshot.model.channels[index].branch;
     if (branch < 0) continue;
-    const double move = std::norm(now.powers_pu[index] - then->powers_pu[index]) * std::norm(snapshot.model.network.branches[branch].impedance_pu);
+    const double move = std::norm(now.powers_pu[index] - then->powers_pu[index]) *
+                        std::norm(snapshot.model.network.branches[branch].impedance_pu);
     if (std::isnan(move)) continue;
     sum += std::min(move, estimation::square(change_across_min_pu));
     ++count;
@@ -83,8 +85,11 @@ Calm Disturbances::calm_before(const cases::Snapshot& snapshot) const {
     for (std::size_t index = 0; const grid::Channel& channel : snapshot.model.channels) {
       const double size_pu = estimation::size_of(now.powers_pu[index]);
       const double noise_pu = 2 * (channel.sigma_pu + channel.sigma_rel * size_pu);
-      const double impedance_pu = channel.branch < 0 ? 1 : estimation::size_of(network.branches[channel.branch].impedance_pu);
-      const double least_pu = std::max({change_across_min_pu / impedance_pu, change_min_mva / network.base_mva, change_share_min * size_pu, estimation::alarm_sigmas * noise_pu});
+      const double impedance_pu =
+          channel.branch < 0 ? 1 : estimation::size_of(network.branches[channel.branch].impedance_pu);
+      const double least_pu =
+          std::max({change_across_min_pu / impedance_pu, change_min_mva / network.base_mva,
+                    change_share_min * size_pu, estimation::alarm_sigmas * noise_pu});
       const Complex change_pu = now.powers_pu[index] - then->powers_pu[index];
       if (std::abs(change_pu.real()) > least_pu) since[channel.bus] = next;
       if (std::abs(change_pu.imag()) > least_pu) since_step[channel.bus] = next;

@@ -80,7 +80,8 @@ std::string_view to_string(Cause cause) {
 }
 
 ScanState without_analogs(cases::Snapshot estimate) {
-  ScanState state{.is_telemetered = std::vector<bool>(estimate.buses.size()), .from = estimate.time, .to = estimate.time};
+  ScanState state{
+      .is_telemetered = std::vector<bool>(estimate.buses.size()), .from = estimate.time, .to = estimate.time};
   state.snapshot = std::move(estimate);
   return state;
 }

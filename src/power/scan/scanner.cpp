@@ -209,8 +209,7 @@ class Scan {
       const bool fails = misfit.score() > limit_of(row);
       if (!reading.is_suspect || fails) misfits[row] = misfit;
       if (!reading.is_suspect && fails) failing.push_back(row);
-      if (!reading.is_suspect || !misfit.is_testable || fails || came_back[row])
-        continue;
+      if (!reading.is_suspect || !misfit.is_testable || fails || came_back[row]) continue;
       reading.is_suspect = false;
       any_came_back = came_back[row] = true;
     }
@@ -277,7 +276,8 @@ class Scan {
   // The buses that stay must hold their neighbours too, or the branches between would show false flows. That
   // moves the others off the best fit, by an amount that is independent of its error.
   void conclude(double drift_pu_per_s) {
-    const double lag_variance = square(lagging_branches * drift_pu_per_s) * age_squares_ / std::max<double>(state_.analogs_used, 1);
+    const double lag_variance =
+        square(lagging_branches * drift_pu_per_s) * age_squares_ / std::max<double>(state_.analogs_used, 1);
     std::vector<Complex> best_pu;
     std::vector<double> variances;
     for (BusIndex bus = 0; bus < std::ssize(estimate_.buses); ++bus) {
@@ -329,14 +329,13 @@ class Scan {
   const grid::Network& network_ = estimate_.model.network;
   std::vector<Reading> readings_;  // By row.
   std::vector<Source> sources_;    // By row.
-  double age_squares_ = 0;  // Of the analogs that are used, in seconds.
+  double age_squares_ = 0;         // Of the analogs that are used, in seconds.
   std::vector<bool> is_withheld_;  // By bus.
 };
 
 }  // namespace
 
-ScanState Scanner::scan(cases::Snapshot estimate, std::span<const Analog> analogs,
-                        const Calm& calm) {
+ScanState Scanner::scan(cases::Snapshot estimate, std::span<const Analog> analogs, const Calm& calm) {
   return Scan(equations_, std::move(estimate)).run(analogs, options_.age_max, calm);
 }
 

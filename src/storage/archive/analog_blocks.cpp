@@ -30,7 +30,8 @@ Completeness read_analog_items(ArchiveReader& stores, std::span<const Slot> slot
   std::set<NodeId> asked;
   // The listing only tells how far each store can be relied on.
   const ListBlocks list{.id = 1, .range = {slots.front(), slots.back() + 1}, .estimates = true};
-  for (const auto& [store, listing] : stores.ask_all<Listing>({holders.begin(), holders.end()}, list, brief)) {
+  for (const auto& [store, listing] :
+       stores.ask_all<Listing>({holders.begin(), holders.end()}, list, brief)) {
     const bool is_caught_up = !listing.caught_up.empty() && listing.caught_up.front() != 0;
     witnesses[store] = std::ranges::any_of(listing.windows, &WindowListing::damaged) ? Witness::damaged
                        : is_caught_up                                                ? Witness::sure

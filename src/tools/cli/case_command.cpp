@@ -67,7 +67,8 @@ cases::Snapshot from_site(Options& options) {
   archive::ArchiveReader& stores = options.archive.reader();
   const Instant now = wall_clock(), time = parse_time_option("--at", options.at, now);
   const auto require = [&](bool has_estimate) {
-    if (!has_estimate) throw Error("the stores that answer have no estimate of the second up to {}", format_time(time));
+    if (!has_estimate)
+      throw Error("the stores that answer have no estimate of the second up to {}", format_time(time));
   };
   require(time < now + 1s);
   std::this_thread::sleep_for(time + scans::scan_delay - now);
@@ -76,8 +77,10 @@ cases::Snapshot from_site(Options& options) {
   if (options.is_estimate_only) return *std::move(estimate);
   std::optional<scans::AnalogBatch> given;
   if (const std::filesystem::path& file = options.analogs.file; !file.empty())
-    given = {estimate->whole->hash, scan::read_analogs({file, scan::required_analog_columns}, estimate->whole->network)};
-  scans::Scan scan = scans::ScanReader(from_seconds(options.analogs.age_s)).scan_at(stores, time, given ? &*given : nullptr);
+    given = {estimate->whole->hash,
+             scan::read_analogs({file, scan::required_analog_columns}, estimate->whole->network)};
+  scans::Scan scan =
+      scans::ScanReader(from_seconds(options.analogs.age_s)).scan_at(stores, time, given ? &*given : nullptr);
   require(scan.state.has_value());
   const bool has_analogs = given || scan.state->analogs_used > 0 || !scan.state->findings.empty();
   // Missing analogs can only cost values, which the case then names.
@@ -117,11 +120,13 @@ Command::Run define(CLI::App& app) {
   CLI::Option* site = app.get_option("site")->required(false)->needs(at);
   CLI::Option* readings = app.get_option("--readings")->required(false)->excludes(site);
   at->needs(site);
-  app.add_flag("--no-analogs", options->is_estimate_only, "The estimate alone, though the site has fresh analogs")->needs(site)->excludes("--analogs");
+  app.add_flag("--no-analogs", options->is_estimate_only,
+               "The estimate alone, though the site has fresh analogs")
+      ->needs(site)
+      ->excludes("--analogs");
   for (const char* name : {"--grid", "--stations", "--channels"})
     readings->needs(app.get_option(name)->required(false)->excludes(site));
-  for (const char* name :
-       {"--breakers", "--limits", "--ranges", "--units", "--model-error", "--steady"})
+  for (const char* name : {"--breakers", "--limits", "--ranges", "--units", "--model-error", "--steady"})
     app.get_option(name)->excludes(site);
   return [options, site, readings] {
     if (site->empty() && readings->empty())

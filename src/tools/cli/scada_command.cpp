@@ -63,7 +63,8 @@ int run(const Options& options) {
   const site::SitePtr site = changes::open_current_site(options.site);
   find_subjects(rows, switching::Points(site->model_at(site->slot_at(wall_clock()))));
   const auto is_position = [](const scada::PointRow& row) { return row.analog.empty(); };
-  const bool has_positions = std::ranges::any_of(rows, is_position), has_analogs = !std::ranges::all_of(rows, is_position);
+  const bool has_positions = std::ranges::any_of(rows, is_position),
+             has_analogs = !std::ranges::all_of(rows, is_position);
   scada::PointStates states(std::move(rows), from_seconds(options.utc_offset_hours * 3600), wall_clock());
   scada::PosterOptions posting = access_to(*site);
   posting.feeder =
@@ -77,12 +78,14 @@ int run(const Options& options) {
   std::optional<scada::Poster> poster;
   std::optional<scada::AnalogPoster> analog_poster;
   if (has_positions) poster.emplace(loop, *site, posting, states);
-  if (has_analogs) analog_poster.emplace(loop, *site, scada::Access{posting.tls, posting.token}, states, from_seconds(options.analog_lag_s));
+  if (has_analogs)
+    analog_poster.emplace(loop, *site, scada::Access{posting.tls, posting.token}, states,
+                          from_seconds(options.analog_lag_s));
   const scada::ServerReader reader(loop, servers, {link, from_seconds(options.scan_s), posting.stale_after},
                                    states, [&] {
-    if (poster) poster->offer(reader.is_current());
-    if (analog_poster) analog_poster->offer();
-  });
+                                     if (poster) poster->offer(reader.is_current());
+                                     if (analog_poster) analog_poster->offer();
+                                   });
   loop.run();
   return 0;
 }
@@ -104,7 +107,8 @@ const Command command(
           "Seconds without the server's word after which the site shows the feed as stale");
       add("--utc-offset", options->utc_offset_hours, -14.0, 14.0,
           "Hours by which the server's time tags are ahead of UTC in winter");
-      add("--analog-lag", options->analog_lag_s, 0.0, 8.0, "Seconds by which the server's analogs may trail the grid");
+      add("--analog-lag", options->analog_lag_s, 0.0, 8.0,
+          "Seconds by which the server's analogs may trail the grid");
       add("--t1", options->t1_s, 1.0, 255.0, "Seconds to wait for the server's answer");
       add("--t2", options->t2_s, 0.1, 255.0, "Seconds after which to acknowledge");
       add("--t3", options->t3_s, 1.0, 86'400.0, "Seconds of silence after which to test the link");

@@ -29,7 +29,8 @@ void require_buses(const wire::Filter& filter, const grid::Model& model) {
 
 }  // namespace
 
-int watch_scans(const std::string& site_folder, const std::vector<std::string>& buses, bool as_json, double seconds) {
+int watch_scans(const std::string& site_folder, const std::vector<std::string>& buses, bool as_json,
+                double seconds) {
   const site::SitePtr site = changes::open_current_site(site_folder);
   changes::ChangeClient changes(site, site::user_credential(*site));
   wire::Filter filter{.all_buses = as_json};
@@ -44,10 +45,12 @@ int watch_scans(const std::string& site_folder, const std::vector<std::string>& 
   net::Timer next(loop, [&] {
     changes.try_refresh();
     if (!stores || stores->site()->history->changes.size() != changes.site()->history->changes.size())
-      stores.emplace(changes.site(), archive::dial_with(changes.site(), site::user_credential(*changes.site())));
+      stores.emplace(changes.site(),
+                     archive::dial_with(changes.site(), site::user_credential(*changes.site())));
     if (!print_scan(reader.scan_at(*stores, due), filter, as_json)) return loop.stop();
     // One that falls far behind goes on from the present. `history` has what it passes over.
-    due = std::max(due + scans::scan_interval, scans::scan_at_or_before(wall_clock() - 3 * scans::scan_interval));
+    due = std::max(due + scans::scan_interval,
+                   scans::scan_at_or_before(wall_clock() - 3 * scans::scan_interval));
     next.start_in(std::max<Duration>(due + scans::scan_delay - wall_clock(), 1ms));
   });
   next.start_in(0s);
@@ -57,7 +60,8 @@ int watch_scans(const std::string& site_folder, const std::vector<std::string>& 
   return 0;
 }
 
-int print_past_scans(archive::ArchiveReader& stores, Instant from, Instant until, const wire::Filter& filter) {
+int print_past_scans(archive::ArchiveReader& stores, Instant from, Instant until,
+                     const wire::Filter& filter) {
   require_buses(filter, *stores.site()->ready_model_at(from));
   scans::ScanReader reader;
   archive::Completeness completeness;

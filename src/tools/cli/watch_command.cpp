@@ -220,14 +220,18 @@ const Command command(
       app.add_flag("--two-gateways", arguments->options.hold_two_gateways,
                    "Take each record from two, using the first copy");
       app.add_option("--seconds", arguments->seconds, "Stop after this long");
-      CLI::Option* scans = app.add_flag("--scans", arguments->scans, "A scan state every 4 s, in place of estimates");
-      for (const char* name : {"--events", "--signals", "--areas", "--cells", "--every", "--corrections", "--gateway", "--two-gateways"})
+      CLI::Option* scans =
+          app.add_flag("--scans", arguments->scans, "A scan state every 4 s, in place of estimates");
+      for (const char* name : {"--events", "--signals", "--areas", "--cells", "--every", "--corrections",
+                               "--gateway", "--two-gateways"})
         scans->excludes(name);
       for (const char* name : {"--buses", "--signals", "--areas", "--cells", "--every", "--corrections",
                                "--gateway", "--two-gateways", "--differences"})
         app.get_option("--events")->excludes(name);
       return [arguments] {
-        return arguments->scans ? watch_scans(arguments->site, arguments->buses, arguments->json, arguments->seconds) : watch(*arguments);
+        return arguments->scans
+                   ? watch_scans(arguments->site, arguments->buses, arguments->json, arguments->seconds)
+                   : watch(*arguments);
       };
     });
 

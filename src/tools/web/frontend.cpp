@@ -388,12 +388,10 @@ class Frontend final : public node::Frontend {
       return exports_.submit(exchange, std::move(request), as_tables ? get_reading_tables : get_readings);
     if (call == "GET /api/v1/estimates" && as_tables)
       return exports_.submit(exchange, std::move(request), get_estimate_tables);
-    static const std::map<std::string, Query> queries{{"GET /api/v1/estimates", get_estimates},
-                                                      {"GET /api/v1/events", get_events},
-{"GET /api/v1/analogs", get_analogs},
-                                                      {"GET /api/v1/trend", get_trend},
-                                                      {"GET /api/v1/changes", get_changes},
-                                                      {"GET /api/v1/completeness", get_completeness}};
+    static const std::map<std::string, Query> queries{
+        {"GET /api/v1/estimates", get_estimates}, {"GET /api/v1/events", get_events},
+        {"GET /api/v1/analogs", get_analogs},     {"GET /api/v1/trend", get_trend},
+        {"GET /api/v1/changes", get_changes},     {"GET /api/v1/completeness", get_completeness}};
     if (queries.contains(call)) return queries_.submit(exchange, std::move(request), queries.at(call));
     if (call == "GET /api/v1/topology")
       return queries_.submit(exchange, std::move(request),
@@ -419,7 +417,8 @@ class Frontend final : public node::Frontend {
 
   void take_analogs(const ExchangePtr& exchange, Request request) {
     // Like JSON, this type needs a preflight.
-    if (!header(*exchange, "content-type").starts_with("text/csv")) throw HttpError(415, "the body must be text/csv");
+    if (!header(*exchange, "content-type").starts_with("text/csv"))
+      throw HttpError(415, "the body must be text/csv");
     if (!may_report(*site_, request.user))
       throw HttpError(403, "this needs an operator, or a token from `meridian user add --role scada`");
     analogs_.submit(exchange, std::move(request), post_analogs);

@@ -14,20 +14,27 @@ void get_analogs(const Request& request, Answer& answer) {
   for (Instant second = std::max(time - scan::ScanOptions{}.age_max, Instant{}); second <= time; second += 1s)
     slots.push_back(archive::analog_slot(rate, second));
   std::string text;
-  tables::CsvWriter table(tables::CsvWriter::append_to(text), {"time", "quantity", "bus", "to_bus", "circuit", "value", "sigma"});
-  const archive::Completeness completeness = archive::read_analog_items(answer.archive(), slots, [&](const archive::Item& item) {
-    const scans::AnalogBatch batch = scans::decode_analogs(item.body, std::chrono::floor<std::chrono::seconds>(rate.time_of(item.slot)));
-    const grid::ModelPtr model = request.site->find_model(batch.model, item.slot, {}, site::Search::thorough);
-    if (!model) throw HttpError(503, "some analogs name a model that this gateway doesn't know");
-    const grid::Network& network = model->network;
-    for (const scan::Analog& analog : batch.analogs) {
-      if (!scans::fits(analog, network)) continue;
-      const grid::Branch* branch = analog.branch < 0 ? nullptr : &network.branches[analog.branch];
-      const std::string to_bus = branch == nullptr ? "" : std::to_string(network.buses[bus_at(*branch, opposite(analog.end))].number);
-      table.row(analog.time, to_string(analog.quantity), network.buses[analog.bus].number, to_bus,
-                branch == nullptr ? "" : branch->circuit, static_cast<float>(analog.value), static_cast<float>(analog.sigma));
-    }
-  });
+  tables::CsvWriter table(tables::CsvWriter::append_to(text),
+                          {"time", "quantity", "bus", "to_bus", "circuit", "value", "sigma"});
+  const archive::Completeness completeness =
+      archive::read_analog_items(answer.archive(), slots, [&](const archive::Item& item) {
+        const scans::AnalogBatch batch = scans::decode_analogs(
+            item.body, std::chrono::floor<std::chrono::seconds>(rate.time_of(item.slot)));
+        const grid::ModelPtr model =
+            request.site->find_model(batch.model, item.slot, {}, site::Search::thorough);
+        if (!model) throw HttpError(503, "some analogs name a model that this gateway doesn't know");
+        const grid::Network& network = model->network;
+        for (const scan::Analog& analog : batch.analogs) {
+          if (!scans::fits(analog, network)) continue;
+          const grid::Branch* branch = analog.branch < 0 ? nullptr : &network.branches[analog.branch];
+          const std::string to_bus =
+              branch == nullptr ? ""
+                                : std::to_string(network.buses[bus_at(*branch, opposite(analog.end))].number);
+          table.row(analog.time, to_string(analog.quantity), network.buses[analog.bus].number, to_bus,
+                    branch == nullptr ? "" : branch->circuit, static_cast<float>(analog.value),
+                    static_cast<float>(analog.sigma));
+        }
+      });
   if (!completeness.complete()) throw HttpError(503, *completeness.doubts.begin());
   table.finish();
   answer.write("text/csv", text);
@@ -42,23 +49,30 @@ void post_analogs(const Request& request, Answer& answer) {
   // SCADA has points that a model lacks, and one of those must not cost the whole scan.
   Json unknown = Json::array();
   std::size_t unknown_count = 0;
-  std::vector<scan::Analog> analogs =
-      scan::read_analogs(tables::CsvReader::from_text(request.body, "analogs.csv", scan::required_analog_columns),
-                         model->network, [&](std::string_view reason) {
-                           if (++unknown_count <= unknown_analogs_listed_max) unknown.push_back(reason);
-                         });
+  std::vector<scan::Analog> analogs = scan::read_analogs(
+      tables::CsvReader::from_text(request.body, "analogs.csv", scan::required_analog_columns),
+      model->network, [&](std::string_view reason) {
+        if (++unknown_count <= unknown_analogs_listed_max) unknown.push_back(reason);
+      });
   // One that is dated ahead would stay fresh for longer than it is.
-  const std::size_t ahead = std::erase_if(analogs, [&](const scan::Analog& analog) { return analog.time > now + ahead_max; });
+  const std::size_t ahead =
+      std::erase_if(analogs, [&](const scan::Analog& analog) { return analog.time > now + ahead_max; });
   archive::ArchiveReader& stores = answer.archive();
   if (!scans::save_analogs(stores, *model, request.now(), analogs))
-    throw HttpError(504, "three stores have not saved these analogs. They may still take effect, and it is safe to send them again");
-  answer.write(Json{{"saved", analogs.size()}, {"ahead_of_clock", ahead}, {"unknown_count", unknown_count}, {"unknown", std::move(unknown)}});
+    throw HttpError(504,
+                    "three stores have not saved these analogs. They may still take effect, and it is safe "
+                    "to send them again");
+  answer.write(Json{{"saved", analogs.size()},
+                    {"ahead_of_clock", ahead},
+                    {"unknown_count", unknown_count},
+                    {"unknown", std::move(unknown)}});
 }
 
 void ScanQueries::get(const Request& request, Answer& answer) {
   request.allow_only({"time"});
   const Instant latest = request.now() - scans::scan_delay;
-  const Instant time = scans::scan_at_or_before(request.has("time") ? std::min(request.time("time"), latest) : latest);
+  const Instant time =
+      scans::scan_at_or_before(request.has("time") ? std::min(request.time("time"), latest) : latest);
   archive::ArchiveReader& stores = answer.archive();
   std::unique_lock lock(mutex_);
   net::SharedText text = time == time_ ? text_ : nullptr;

@@ -123,7 +123,8 @@ void Intake::on_write(Instant now, node::Peer from, const archive::Write& write)
     const bool has_frames = is_query || parcel.content == archive::Content::frames ||
                             parcel.content == archive::Content::packed_frames;
     const bool has_analogs = parcel.content == archive::Content::analogs;
-    if (has_analogs ? !may_write_analogs(host_, from) : from.role != (has_frames ? Role::concentrator : Role::estimator)) {
+    if (has_analogs ? !may_write_analogs(host_, from)
+                    : from.role != (has_frames ? Role::concentrator : Role::estimator)) {
       throw Malformed("a {} may not write that to a store", to_string(from.role));
     }
     if (parcel.shard >= site_->shards.size() ||

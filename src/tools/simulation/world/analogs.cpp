@@ -34,7 +34,8 @@ std::vector<scan::Analog> AnalogMeters::read(const World& world, Instant now) {
   std::normal_distribution<double> normal;
   std::vector<scan::Analog> analogs;
   const auto add = [&](scan::Analog analog) {
-    const double fault = uniform(meters), gross_sigmas = std::copysign(10 + 40 * uniform(meters), fault - gross_share / 2);
+    const double fault = uniform(meters),
+                 gross_sigmas = std::copysign(10 + 40 * uniform(meters), fault - gross_share / 2);
     analog.value += analog.sigma * (fault < gross_share ? gross_sigmas : normal(noise));
     if (analogs.size() < last_.size()) {
       const scan::Analog& last = last_[analogs.size()];
@@ -53,13 +54,21 @@ std::vector<scan::Analog> AnalogMeters::read(const World& world, Instant now) {
       add(place);
     }
   };
-  const auto truth_at = [&](grid::BusIndex bus) -> const TrueAnalogs& { return truths[network.buses[bus].substation % analog_skews]; };
+  const auto truth_at = [&](grid::BusIndex bus) -> const TrueAnalogs& {
+    return truths[network.buses[bus].substation % analog_skews];
+  };
   for (grid::BusIndex index = 0; index < std::ssize(network.buses); ++index) {
     const grid::Bus& bus = network.buses[index];
     const TrueAnalogs& truth = truth_at(index);
     if (!bus.zero_injection) add_power({.time = truth.time, .bus = index}, truth.injections_pu[index]);
     if (uniform(meters) < metered_share && bus.base_kv > 0 && !bus.is_star())
-      add({truth.time, scan::Quantity::kv, index, -1, {}, std::abs(truth.voltages_pu[index]) * bus.base_kv, 0.003 * bus.base_kv});
+      add({truth.time,
+           scan::Quantity::kv,
+           index,
+           -1,
+           {},
+           std::abs(truth.voltages_pu[index]) * bus.base_kv,
+           0.003 * bus.base_kv});
   }
   for (grid::BranchIndex index = 0; index < std::ssize(network.branches); ++index) {
     for (const grid::End end : {grid::End::from, grid::End::to}) {
@@ -67,7 +76,8 @@ std::vector<scan::Analog> AnalogMeters::read(const World& world, Instant now) {
       const TrueAnalogs& truth = truth_at(bus);
       const grid::Branch& branch = truth.flow->network.branches[index];
       add_power({.time = truth.time, .bus = bus, .branch = index, .end = end},
-                truth.voltages_pu[bus_at(branch, end)] * std::conj(grid::current_into(branch, end, truth.voltages_pu)));
+                truth.voltages_pu[bus_at(branch, end)] *
+                    std::conj(grid::current_into(branch, end, truth.voltages_pu)));
     }
   }
   return last_ = std::move(analogs);
