@@ -45,6 +45,7 @@ Each entry is about one design decision. It gives the problem, the options that 
 - [A solver of our own](solver.md)
 - [Making the solves and their tests cheaper](cheaper-solves.md)
 - [Making a storm's repeated solves cost less](repeated-solves.md)
+- [The estimators' work in the storm](the-estimators-work.md)
 - [Where the age went, and solving before a timestamp closes](solving-ahead.md)
 - [The check as a pipeline](check-pipeline.md)
 - [The judging half of the check, side by side](checks-side-by-side.md)
