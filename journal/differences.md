@@ -63,10 +63,10 @@ The share of timestamps that came whole and in time, in a seeded model of two to
 | Ranks, with the limit lowered by each stripe's measured rate | 0.06 to 0.17 | 0.24 to 0.47 | 0.54 to 0.72 |
 | Ranks, with the limit lowered by the time spent in the queue | 0.20 to 0.22 | 0.42 to 0.46 | 0.64 to 0.69 |
 
-Rates differ between stripes and swing, while the wait is the same for all. The model has no lost packets, handshakes or plans, and stripes haven't been tried on a real narrow link since.
+Rates differ between stripes and swing, while the wait is the same for all. The model has no lost packets, handshakes or plans, and **real links do much worse**. With `bench/scale/gateways.py --link-mbit 4`, three stripes of 6,000 buses at 30 frames/s had about two thirds of their need. Of 900 timestamps from the moment of narrowing, 245 came whole, where 53 had before. Each is one run on a crowded machine. With 1,200 buses on 1.2 Mbit/s and a queue of 15 KB, only 11 came, and no skip named the link. The subscriber asked its standbys about 40 times in each run. We suspect those second copies and lost packets, and haven't traced it.
 
 A slow reader is told from a narrow link by its machine's window: only a program that doesn't read closes it.
 
 ## Status
 
-`status` now spreads its handshakes over a thread for each 24 nodes, up to the machine's cores. Its work still grows with the site.
+`status` now spreads its handshakes over a thread for each 24 nodes, up to the machine's cores. That hasn't been timed, and its work still grows with the site.
