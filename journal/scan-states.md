@@ -37,19 +37,19 @@ Anchored and checked buses are held only in the last steps. Held during the test
 
 | Grid | With a value | Within 3 sigmas and 0.01 pu: kV 0.2% off | kV 0.5% off | Gross errors named | Sound analogs named |
 |---|---|---|---|---|---|
-| ACTIVSg2000 | 99.95% | 99.65% | 98.65% | 333 of 343 | 4 of 16,169 |
+| ACTIVSg2000 | 99.95% | 99.65% | 98.65% | 334 of 343 | 3 of 16,169 |
 | Polish 2383 | 99.92% | 99.96% | 100% | 320 of 321 | 5 of 15,787 |
 | Polish 2746 | 99.96% | 100% | 99.96% | 391 of 392 | 4 of 17,906 |
 | ACTIVSg10k | 99.95% | 99.38% | 98.81% | 1,232 of 1,260 | 18 of 65,427 |
 | PEGASE 9241 | 99.99% | 99.94% | 99.97% | 1,504 of 1,539 | 20 of 77,557 |
-| IEEE 300 | 100% | 96.33% | 95.67% | 39 of 39 | 3 of 2,193 |
-| Generated, 11,000 | 99.98% | 99.92% | 99.89% | 1,363 of 1,395 | 24 of 72,745 |
+| IEEE 300 | 100% | 96.33% | 95.67% | 39 of 39 | 2 of 2,193 |
+| Generated, 11,000 | 99.98% | 99.92% | 99.89% | 1,364 of 1,395 | 23 of 72,745 |
 
 The other columns are from the runs with kV 0.5% off. The aim was 99%, and three grids miss it there. On the two ACTIVSg grids 99.7% of the buses are within three sigmas, and the misses are of 0.01 pu. A bus behind an unknown tap has only its own kV for a magnitude, so a meter that is 0.5% off leaves it beyond 0.01 pu one time in twenty. A gross error in such a meter passes for a tap, and put one bus 0.17 pu off. Those analogs are listed as ones that nothing checks. IEEE 300 misses with either meter, and that was not looked into.
 
 In the cases of ACTIVSg2000 and the Polish grid, 99% of the flows were within 1.8% and 2.6% of their ratings. The worst were 26% and 14% off.
 
-`scan_bench` took 134 to 194 ms of one core for a scan of 11,000 buses and 72,829 analogs, on a busy machine. Analysing a new network first took 292 ms more.
+`scan_bench` took 134 to 194 ms of one core for a scan of 11,000 buses and 72,829 analogs, on a busy machine, and 91 to 112 ms on a quieter one. Analysing a new network first took 292 ms more.
 
 A wrong guess: the first run on the generated grid had only 95% within three sigmas. The trial had moved taps that this model declares fixed. A tap that is wrongly declared fixed does spoil a scan state.
 
@@ -61,4 +61,4 @@ Analogs are blocks of the archive's first shard, filed by the second of their ar
 
 The first rule for a disturbance was a change of a metered flow by 10 MVA and 10%. The simulator's ambient drift took one tie line from 47 to 86 MW in 8 s, and so cost up to 57% of the buses their values in calm. A change must now also move the voltage across its branch by 0.005 pu, and one of Mvar alone reaches two branches and not six. Most calm scans of 400 buses then had 397 or 399 values. One, just after the site's start, had 280.
 
-With that drift, analogs that all lag by 2 s outvoted up to 13 sound PMU currents, and only 95.6% of the buses were within three sigmas. Now it takes ten sigmas to leave a phasor out, and sigmas grow with the measured drift times the analogs' age. The two were changed together, and the factor of three in the second was chosen by eye. The next two runs, of three scans each, had 98.2% and 99.2% within three sigmas, and 99.9% and 99.7% within 0.01 pu, with 99.75% of the buses valued. So a running site does not always reach the aim of 99% within three sigmas. The simulator also steps some taps every 2 s, which may be the cause. No running site of over 400 buses was tried.
+With that drift, analogs that all lag by 2 s outvoted up to 13 sound PMU currents, and only 95.6% of the buses were within three sigmas. Now it takes ten sigmas to leave a phasor out, and sigmas grow with the measured drift times the analogs' age. The two were changed together, and the factor of three in the second was chosen by eye. The next four runs, of three scans each, had 98.2%, 99.2%, 96.0% and 100% within three sigmas, and at least 99.7% within 0.01 pu. They gave values for 99.75% of the buses, but for one with 98.1%, in which a part was withheld. So a running site often misses the aim of 99% within three sigmas. The simulator also steps some taps every 2 s, which may be the cause. No running site of over 400 buses was tried.

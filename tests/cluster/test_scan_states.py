@@ -70,7 +70,13 @@ def errors_of(site, scan):
 
 def test_a_scan_state_is_true_is_read_back_and_becomes_a_case(site, tmp_path):
     watch = start(site, "--analogs")
-    scans = [next_scan(watch) for _ in range(3)]
+
+    def is_calm(one):
+        """Around a large step of a simulated tap or shunt, a scan rightly has no values."""
+        reasons = {row["reason"] for row in one["measurements"]}
+        return one["analogs_used"] > 0 and "before a disturbance" not in reasons
+
+    scans = [next_scan(watch, is_calm) for _ in range(3)]
     errors, scores = map(np.concatenate, zip(*(errors_of(site, scan) for scan in scans)))
     print(len(errors), np.mean(errors < 0.01), np.mean(scores < 3), errors.max())
     # The simulated grid drifts by the clock, so these leave room. test_scan_files.py has seeded figures.
