@@ -32,3 +32,5 @@ A sign-in doesn't wait for its line to be saved, as the stores' outage would the
 ## What it turned up
 
 The third keeper draws a random number at its start, which moved the seeded test of full disks onto a case that its first eight seeds had missed. Other programs had left a store 11.7 MB. It deleted everything, and stayed full, because its reserve never shrank from the 7.8 MB that its former windows had needed. A store that holds no window now gives that part back.
+
+It also moved the test of a flood of 10,000 events onto stores that sync in 600 ms, of which 100 were then still unsaved after 12 s. A writer sent 660 entries for each sync, a number left over from a limit in bytes. It now sends 896, which is what a store's limit on waiting requests leaves room for.

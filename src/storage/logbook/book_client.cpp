@@ -1,13 +1,14 @@
 #include "logbook/book_client.hpp"
 
 #include "base/log.hpp"
+#include "node/user_turns.hpp"
 
 namespace meridian::logbook {
 namespace {
 
 // Unsynced on one link. A store closes a link on which more requests wait than node::UserTurns allows, and
-// the same burst would follow every new dial.
-constexpr std::size_t window_entries = 660, window_bytes = 2 << 20;
+// the same burst would follow every new dial. The rest is left for the pieces of a watcher's heads.
+constexpr std::size_t window_entries = node::UserTurns::waiting_per_link_max - 128, window_bytes = 2 << 20;
 
 }  // namespace
 
