@@ -349,3 +349,7 @@ The seeded world now shows the collapse, and [asking by the slot](asking-by-slot
 The bytes were cured, and the skips fell from 2,280 to 709. But three of the 15 estimators' machines lost over half of their cores to their hosts. Two of those had replicas of the same two cells, whose other three machines took in up to 419 Mbit/s and decided after 110 ms on average. The other machines' cells took 46 to 62.
 
 **The question for 30,000 buses on narrower machines** (113 machines, and no more cores): with a machine of four cores for each estimator, and four concentrators on three cores, does the storm skip nothing? That is the plan for 82,000 buses, at a third of its cost.
+
+That skipped 306, with frames at 1.03 times their due. None of the skips came while the machines were down, and the hosts took an eighth of all cores. A second run on the same machines adds estimates as differences, and records the stolen cores for each second, to see whether the skips follow them.
+
+**The question for 82,000 buses** (317 machines): with no collapse left at 30,000, what do 1,000 subscribers get in calm, and in the storm with a machine of each role down? Is every acknowledged frame in the archive? This release has never run at that size, and its nodes need 150 cores.

@@ -1,6 +1,7 @@
 """What this machine is, and what it and some of its processes use over a span of time."""
 
 import fcntl
+import math
 import os
 import re
 import socket
@@ -8,6 +9,7 @@ import struct
 import time
 from collections import Counter
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -59,7 +61,10 @@ def sample(processes: dict[Path, str], interface: str) -> Counter[str]:
 def measure(groups: list[int], host: str, seconds: float) -> dict[str, Any]:
     processes, interface = find_processes(groups), interface_of(host)
     before, began = sample(processes, interface), time.monotonic()
-    time.sleep(seconds)
+    stolen = [before["stolen"]]
+    for second in range(1, math.ceil(seconds) + 1):
+        time.sleep(max(began + min(second, seconds) - time.monotonic(), 0))
+        stolen.append(sample({}, interface)["stolen"])
     change, span = sample(processes, interface) - before, time.monotonic() - began
     pages = [int((folder / "statm").read_text().split()[1]) for folder in processes if folder.exists()]
     return {
@@ -68,6 +73,7 @@ def measure(groups: list[int], host: str, seconds: float) -> dict[str, Any]:
         "roles": sorted(name.split("-")[0] for name in processes.values()),
         "busy": change["busy"] / TICKS / span,
         "stolen": change["stolen"] / TICKS / span,
+        "stolen_by_second": [(later - earlier) / TICKS for earlier, later in pairwise(stolen)],
         "threads": {name: ticks / TICKS / span for name, ticks in change.items() if "/" in name},
         "largest_mb": max(pages, default=0) * os.sysconf("SC_PAGE_SIZE") / 1e6,
         "packets_s": change["packets"] / span,
