@@ -96,6 +96,7 @@ Each entry is about one design decision. It gives the problem, the options that 
 - [Overload at the replicas](overload-at-the-replicas.md)
 - [Recovering without overload](recovery.md)
 - [Asking by the slot](asking-by-slot.md)
+- [Past runs at scale](past-runs-at-scale.md)
 
 ## Stores and the archive
 

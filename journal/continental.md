@@ -252,7 +252,7 @@ The run at 30,000 buses skipped, in its estimators, so 82,000 wasn't run in full
 
 ## What those runs showed
 
-The hosts took about 15% of the machines' cores in the large runs, and 8% and 5% at 11,000 buses. The floors were correspondingly higher than before: 44 ms at 11,000 buses where it had been 32. No run is a clean comparison with an earlier release's figures. [The manual](../docs/scale.md#release-06) has the ages. All the clusters together cost 243 core-hours, of which 31 went on one that never got its kit.
+The hosts took about 15% of the machines' cores in the large runs, and 8% and 5% at 11,000 buses. The floors were correspondingly higher than before: 44 ms at 11,000 buses where it had been 32. No run is a clean comparison with an earlier release's figures. [The past runs](past-runs-at-scale.md#release-06-before-requests-by-the-slot) have the ages. All the clusters together cost 243 core-hours, of which 31 went on one that never got its kit.
 
 ### 30,000 buses
 
@@ -353,3 +353,26 @@ The bytes were cured, and the skips fell from 2,280 to 709. But three of the 15 
 That skipped 306, with frames at 1.03 times their due. None of the skips came while the machines were down, and the hosts took an eighth of all cores. A second run on the same machines adds estimates as differences, and records the stolen cores for each second, to see whether the skips follow them.
 
 **The question for 82,000 buses** (317 machines): with no collapse left at 30,000, what do 1,000 subscribers get in calm, and in the storm with a machine of each role down? Is every acknowledged frame in the archive? This release has never run at that size, and its nodes need 150 cores.
+
+### What they showed
+
+[The manual](../docs/scale.md) has the figures. The three clusters cost 63, 60 and 292 core-hours.
+
+| 30,000 buses, in the storm | Machines | Frames into estimators, over their due | Skipped of 3,600 | Last subscriber: median, p99.9 | Cores taken by the hosts, of about 400 |
+|---|---|---|---|---|---|
+| Whole turns | 92 | 1.60 | 2,280 | 265, 1,128 | 31 |
+| By the slot | 92 | 1.12 | 709 | 206, 492 | 34 |
+| And a machine for each estimator | 113 | 1.03 | 306 | 158, 431 | 50 |
+| And differences for subscribers | 113 | 1.04 | 476 | 192, 314 | 54 |
+
+The floor on the 92 machines was 49 and 199 ms. Differences took the busiest subscribers' machine from 337 Mbit/s to 198. One run can't say whether they or the hosts added the skips.
+
+We expected the skips to follow the sum of the stolen cores from second to second, and they didn't. What seems to count is where they fall. In both runs on 113 machines, three of one cell's estimators lost about half of their cores, and their solves took over 50 ms in the first. The subscribers' tables don't name the cell that skipped, so that is likely and not proved.
+
+At 82,000 buses the frames were 1.02 times their due in both runs, and no cell collapsed. The first subscriber had each estimate by 47 ms. In the storm 7 timestamps were skipped everywhere, about the time of the restart, and we didn't trace them. The estimators logged 324 demotions.
+
+**The limit is now the subscriber of the whole grid on a slow machine.** Two of the 32 subscribers' machines skipped 1,089 and 307 timestamps, and no other more than 38. Their skips ended when their hosts stopped taking 1 to 2 of their 4 cores. The gateways then called their links too narrow, though they took in only 225 Mbit/s. A third machine lost about as much and skipped 38, so the margin is thin. Such a subscriber's thread takes over 0.4 of a core in the storm, and decoding the stripes side by side is still the next step.
+
+Most estimates that are unusable as sent lack frames that came after W. By the later probe, none in calm and 14 in the storm lacked anything that had surely arrived, against 112 and 114 at 30,000 buses. Those mostly lack the frames of no one machine, and three or four concentrators' machines there lost half of their cores. We suspect stations whose two paths both stood still, and haven't shown it.
+
+A simulator that has left out frames ends with an error, and its machine then dealt no departures, so that no estimate could be graded. It now deals them first. Starting the 317 machines and copying the kit took 102 core-hours.

@@ -91,7 +91,7 @@ Idle links to stores still ping four times a second. One a second would need a l
 
 ## At full size
 
-[Scale](../docs/scale.md#slices-of-82000-buses-on-one-machine) has the slices. The idle site takes 9.5 cores against a target of 8, with 199,000 packets a second. An idle estimator's profile is flat: half is the kernel, a fifth is TLS, and no function of ours passes 2%.
+[The past runs](past-runs-at-scale.md#slices-of-82000-buses-on-one-machine) have the slices. The idle site takes 9.5 cores against a target of 8, with 199,000 packets a second. An idle estimator's profile is flat: half is the kernel, a fifth is TLS, and no function of ours passes 2%.
 So a dark estimate isn't what costs; messages are. On a small idle site, an estimator sends 300 a second to the other four, 150 to concentrators, 110 to gateways and 70 to stores.
 
 A store, gateway or estimator spends about 2.5 processor-seconds loading the model, mostly in parsing it. That is about ten seconds for the whole site on 32 cores, so I left it.

@@ -253,8 +253,6 @@ class Machine:
         self.keep(run["label"], "log", b"".join(log.read_bytes()[-LOG_BYTES // len(logs):] for log in logs))
         for file in files.glob("ages.*"):
             self.keep(run["label"], file.name, file.read_bytes())
-        if died:
-            sys.exit(f"failed: {died}\n" + (files / f"{died[0]}.log").read_text()[-400:])
         if self.role == "stations":
             for basis, options in self.bases(run).items():
                 shares = [files / "shares" / f"{basis}{judge + 1}" for judge in range(self.judges)]
@@ -262,6 +260,9 @@ class Machine:
             self.start("files", until + LINGERING_S,
                        [sys.executable, "-m", "http.server", "-b", self.plan["hosts"][self.index],
                         "-d", str(files / "shares"), str(FILES_PORT)])
+        # Only now, as a simulator that has left out frames fails too, and every judge needs its record.
+        if died:
+            sys.exit(f"failed: {died}\n" + (files / f"{died[0]}.log").read_text()[-400:])
 
     def bases(self, run: dict[str, Any]) -> dict[str, list[object]]:
         """The ways to tell which frames an estimate owes, with their options for dealing."""
