@@ -50,5 +50,5 @@ On the 92 machines, one run of the storm each, with a machine of each role kille
 
 ## What is left
 
-- **With links of 1.3 times the need, the site doesn't always recover.** Stations leave concentrators whose answers are slow, and fill the links of those that they move to. The writes to the stores also rose by 30 to 60%. Estimates then lack stations for as long as we watched. With the stores' later bound on those writes, two of six seeds recovered at 1.3, and all six at 1.45, 1.6 and 1.8. The test uses 1.5.
+- **With links of 1.3 times the need, the site doesn't always recover.** Stations leave concentrators whose answers are slow, and fill the links of those that they move to. The writes to the stores also rose by 30 to 60%. Estimates then lack stations for as long as we watched. With the stores' later bound on those writes, two of six seeds recovered at 1.3, and all six at 1.45, 1.6 and 1.8. The test uses 1.5, at which the old program wasn't run.
 - **The due itself is unchanged**, at 123 Mbit/s for an estimator of a cell of 5,000 buses. Half of it is the twin's, which a takeover needs at once. Half is second copies, which could be digests, at the price of a round trip whenever a first copy is lost or forged. Neither was built.

@@ -369,7 +369,7 @@ The floor on the 92 machines was 49 and 199 ms. Differences took the busiest sub
 
 We expected the skips to follow the sum of the stolen cores from second to second, and they didn't. What seems to count is where they fall. In both runs on 113 machines, three of one cell's estimators lost about half of their cores, and their solves took over 50 ms in the first. The subscribers' tables don't name the cell that skipped, so that is likely and not proved.
 
-At 82,000 buses the frames were 1.02 times their due in both runs, and no cell collapsed. The first subscriber had each estimate by 47 ms. In the storm 7 timestamps were skipped everywhere, about the time of the restart, and we didn't trace them. The estimators logged 324 demotions.
+At 82,000 buses the frames were 1.02 times their due in both runs, and no cell collapsed. The first subscriber had each estimate by 47 ms. In the storm 7 timestamps were skipped everywhere, 30 to 45 s into the run, and we didn't trace them. The estimators logged 324 demotions.
 
 **The limit is now the subscriber of the whole grid on a slow machine.** Two of the 32 subscribers' machines skipped 1,089 and 307 timestamps, and no other more than 38. Their skips ended when their hosts stopped taking 1 to 2 of their 4 cores. The gateways then called their links too narrow, though they took in only 225 Mbit/s. A third machine lost about as much and skipped 38, so the margin is thin. Such a subscriber's thread takes over 0.4 of a core in the storm, and decoding the stripes side by side is still the next step.
 
