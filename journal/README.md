@@ -10,6 +10,7 @@ Each entry is about one design decision. It gives the problem, the options that 
 - [Shared packets](shared-packets.md)
 - [Two looks a slot, and each frame packed once](short-path.md)
 - [Wide frames](wide-frames.md)
+- [The stores under three-phase frames](stores-at-full-width.md)
 - [Sending a device its commands](device-commands.md)
 - [Devices that change, drift or take one client](device-habits.md)
 - [A frozen concentrator and a device that takes one client](frozen-reader.md)

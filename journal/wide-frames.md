@@ -66,3 +66,5 @@ Zstd takes a fifth of sealing, and we guessed that its search for matches was th
 - **Stores decode a whole block to learn that a stand-in's part adds nothing**, which took 5 to 8% of their time on a busy machine.
 - **A plain device still costs a concentrator about 1.6 times what the acknowledged link does.** The profile is flat: a quarter is the kernel's, and six handlers that are cold in the cache take a tenth.
 - **A reader keeps each plain device's last 130 s of frames.** By our count that is 4 MB for a wide device, or over 600 MB for a concentrator with 160. No run here was long enough to reach it.
+
+[The stores under three-phase frames](stores-at-full-width.md) has the runs at full size that followed, and the cause of the skips.
