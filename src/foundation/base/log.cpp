@@ -3,6 +3,8 @@
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
+#include <csignal>
+
 namespace meridian::log {
 namespace {
 
@@ -13,7 +15,16 @@ spdlog::level::level_enum to_spdlog(Level level) {
 
 // Asynchronous, dropping the oldest lines on overflow: a stalled disk under the log must not stall a node.
 spdlog::logger& logger() {
-  static const auto instance = spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("meridian");
+  static const auto instance = [] {
+    // Its thread inherits this mask. It would otherwise take a signal that the program has blocked in order
+    // to wait for it, and so end the process with no orderly stop.
+    sigset_t all, before;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, &before);
+    auto made = spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("meridian");
+    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+    return made;
+  }();
   return *instance;
 }
 
