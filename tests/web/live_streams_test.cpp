@@ -1,6 +1,10 @@
 #include "web/live_streams.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/socket.h>
+
+#include <random>
+#include <thread>
 
 #include "net/stream.hpp"
 #include "site/small_site.hpp"
@@ -123,6 +127,57 @@ TEST_F(LiveStreamsTest, ASlowReaderGetsItsSkipBeforeACorrectionOfThatTimestamp) 
   };
   EXPECT_EQ(count_of("read too slowly") + count_of(fmt::format(" {}>", static_cast<int>(wire::Mark::first))),
             last + 2 - first_slot);
+}
+
+// The reader takes nothing until the deadline has passed, and the server's thread may stand still too.
+TEST_F(LiveStreamsTest, ALineThatLeavesTheMachineAfterItsDeadlineIsMarked) {
+  // An ending can meet a window that has just closed. Then the reader's own socket is full.
+  constexpr std::size_t piece_bytes = net::Chunk::ending_bytes_max;
+  for (int seed = 0; seed < 32; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const bool stands_still = random() % 2 == 0, has_time = random() % 4 == 0;
+    const std::size_t line_bytes = std::array{0, 3'000, 40'000, 300'000}.at(random() % 4);
+    const Slot count = 1 + static_cast<Slot>(random() % 5);
+    const net::Socket reader = net::Socket::start_connecting(net::resolve(address));
+    reader.set_option(SOL_SOCKET, SO_RCVBUF, 32 << 10);
+    const std::string_view request = "GET /?buses=none HTTP/1.0\r\n\r\n";
+    while (::send(reader.descriptor(), request.data(), request.size(), 0) < 0) continue;
+    while (reader.unread_bytes() == 0) loop.run_turn();
+
+    const Duration due = net::steady_clock() + 40ms;
+    for (Slot slot = first_slot; slot < first_slot + count; ++slot) {
+      client::Estimate estimate = estimate_of(slot);
+      estimate.estimator = std::string(line_bytes, ' ');
+      estimate.due = has_time ? due + 1h : due;
+      streams.publish(estimate, site->model_at(slot));
+    }
+    net::Timer tick(loop, [] {});
+    while (net::steady_clock() <= due) {
+      tick.start_in(1ms);
+      stands_still ? std::this_thread::sleep_for(1ms) : loop.run_turn();
+    }
+    const std::size_t in_time = reader.unread_bytes();
+
+    std::string text;
+    std::vector<std::size_t> ends;
+    for (std::array<char, 64 << 10> buffer{}; std::ssize(ends) < count; loop.run_turn()) {
+      tick.start_in(1ms);
+      text.append(buffer.data(), std::max(0L, ::recv(reader.descriptor(), buffer.data(), buffer.size(), 0)));
+      const auto next_end = [&] { return text.find("}\n", ends.empty() ? 0 : ends.back() + 1); };
+      while (next_end() != std::string::npos) ends.push_back(next_end());
+    }
+    std::size_t begin = text.find('{');
+    for (const std::size_t end : ends) {
+      const Json line = Json::parse(text.substr(begin, end + 1 - begin));
+      if (has_time || end > in_time + (line_bytes == 0 ? 0 : piece_bytes)) {
+        EXPECT_EQ(line.contains("overdue"), !has_time) << "at byte " << end << "; " << in_time << " had come";
+      }
+      begin = end + 2;
+    }
+    streams.close_if([](const net::HttpExchange&) { return true; });
+    served.reset();
+  }
 }
 
 TEST_F(LiveStreamsTest, WhatIsHeldKeepsItsOrder) {

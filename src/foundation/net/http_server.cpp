@@ -7,10 +7,12 @@
 #include <event2/http.h>
 #include <event2/http_struct.h>
 #include <event2/keyvalq_struct.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <regex>
@@ -21,6 +23,7 @@ namespace meridian::net {
 namespace {
 
 constexpr int idle_timeout_s = 30;
+constexpr int unsent_before_alert_bytes = 16 << 10;  // So that the socket has room for TLS's closure alert.
 
 HttpFields fields_of(const evkeyvalq& list, bool lower_case) {
   HttpFields fields;
@@ -45,11 +48,11 @@ bufferevent* socket_of(evhttp_request* request) {
   return evhttp_connection_get_bufferevent(evhttp_request_get_connection(request));
 }
 
-void add_reference(evbuffer* buffer, const SharedText& text) {
-  if (text->empty()) return;
+void add_reference(evbuffer* buffer, const SharedText& text, std::string_view part) {
+  if (part.empty()) return;
   auto holder = std::make_unique<SharedText>(text);
   const auto let_go = [](const void*, std::size_t, void* held) { delete static_cast<SharedText*>(held); };
-  if (evbuffer_add_reference(buffer, text->data(), text->size(), let_go, holder.get()) == 0)
+  if (evbuffer_add_reference(buffer, part.data(), part.size(), let_go, holder.get()) == 0)
     std::ignore = holder.release();
 }
 
@@ -70,9 +73,15 @@ void limit_unsent(evhttp_request* request, int bytes) {
   ::setsockopt(bufferevent_getfd(socket_of(request)), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
 }
 
+bool has_unsent(evhttp_request* request) {
+  int bytes = 0;
+  return ::ioctl(bufferevent_getfd(socket_of(request)), SIOCOUTQNSD, &bytes) == 0 && bytes > 0;
+}
+
 }  // namespace
 
-HttpExchange::HttpExchange(evhttp_request* request, HttpDoor& door) : request_(request), door_(door) {
+HttpExchange::HttpExchange(Loop& loop, evhttp_request* request, HttpDoor& door)
+    : loop_(loop), request_(request), door_(door) {
   const evhttp_cmd_type command = evhttp_request_get_command(request);
   method = command == EVHTTP_REQ_POST ? "POST" : command == EVHTTP_REQ_GET ? "GET" : "OPTIONS";
   const evhttp_uri* uri = evhttp_request_get_evhttp_uri(request);
@@ -95,6 +104,7 @@ HttpExchange::HttpExchange(evhttp_request* request, HttpDoor& door) : request_(r
   if (const SSL* session = bufferevent_openssl_get_ssl(socket_of(request))) peer = peer_identity(session);
 
   const auto on_close = [](evhttp_connection* connection, void* self) {
+    static_cast<HttpExchange*>(self)->stop_waiting();
     if (static_cast<HttpExchange*>(self)->ends_by_closing_) reset(connection);
     evhttp_request* orphan = std::exchange(static_cast<HttpExchange*>(self)->request_, nullptr);
     // libevent frees an unanswered request only if it is still attached to the connection.
@@ -126,6 +136,7 @@ bool HttpExchange::names_loopback() const {
 }
 
 evhttp_request* HttpExchange::release() {
+  stop_waiting();
   evhttp_connection_set_closecb(evhttp_request_get_connection(request_), ends_by_closing_ ? reset : nullptr,
                                 nullptr);
   return std::exchange(request_, nullptr);
@@ -154,7 +165,7 @@ void HttpExchange::respond(int status, const HttpFields& reply_headers, const Sh
   if (status != HTTP_NOCONTENT)
     evhttp_add_header(evhttp_request_get_output_headers(request_), "Content-Length",
                       std::to_string(content->size()).c_str());
-  add_reference(evhttp_request_get_output_buffer(request_), content);
+  add_reference(evhttp_request_get_output_buffer(request_), content, *content);
   evhttp_send_reply(release(), status, nullptr, nullptr);
 }
 
@@ -173,7 +184,7 @@ void HttpExchange::begin(int status, const HttpFields& reply_headers) {
     while (evhttp_remove_header(evhttp_request_get_input_headers(request_), "Connection") == 0) {
     }
     reset_on_close(request_, true);
-    limit_unsent(request_, 16 << 10);  // So that the socket has room for the alert.
+    limit_unsent(request_, unsent_before_alert_bytes);
     const auto on_complete = [](evhttp_request* whole, void*) {
       reset_on_close(whole, false);
       // Without TLS's closure alert the client must take the answer as cut off, and libevent sends none.
@@ -191,32 +202,81 @@ void HttpExchange::write(Chunk chunk) {
   if (!is_open()) return;
   waiting_bytes_ += chunk.text->size();
   waiting_.push_back(std::move(chunk));
-  pass_on_waiting();
+  if (waiting_.size() == 1) pass_on_waiting();
 }
 
 void HttpExchange::pass_on_waiting() {
-  while (is_open() && !waiting_.empty() && (!waiting_.front().mark_late || queued_bytes() == waiting_bytes_))
-    pass_on_first();
+  for (; !waiting_.empty(); waiting_.pop_front(), passed_bytes_ = 0) {
+    const auto& [text, due, mark_late] = waiting_.front();
+    std::string_view rest = std::string_view(*text).substr(passed_bytes_);
+    const std::size_t kept_bytes = mark_late ? std::min(rest.size(), Chunk::ending_bytes_max) : 0;
+    pass_on(text, rest.substr(0, rest.size() - kept_bytes));
+    waiting_bytes_ -= rest.size() - kept_bytes;
+    passed_bytes_ += rest.size() - kept_bytes;
+    if (!mark_late) continue;
+    rest.remove_prefix(rest.size() - kept_bytes);
+    if (steady_clock() <= due && (queued_bytes() > waiting_bytes_ || has_unsent(request_)))
+      return await_empty_socket(due);
+    waiting_bytes_ -= kept_bytes;
+    if (send_in_time(rest, due)) continue;
+    const SharedText marked = share(mark_late(rest));
+    pass_on(marked, *marked);
+  }
+  stop_waiting();
 }
 
-void HttpExchange::pass_on_first() {
-  const Chunk chunk = std::move(waiting_.front());
-  waiting_.pop_front();
-  waiting_bytes_ -= chunk.text->size();
+void HttpExchange::pass_on(const SharedText& text, std::string_view part) {
+  if (part.empty()) return;
   const std::unique_ptr<evbuffer, void (*)(evbuffer*)> buffer(evbuffer_new(), evbuffer_free);
-  add_reference(buffer.get(), steady_clock() > chunk.due ? share(chunk.mark_late(*chunk.text)) : chunk.text);
-  // The end of the answer takes this callback's place, so it can't outlive this object.
-  const auto on_drained = [](evhttp_connection*, void* self) {
-    static_cast<HttpExchange*>(self)->pass_on_waiting();
-  };
-  evhttp_send_reply_chunk_with_cb(request_, buffer.get(), on_drained, this);
+  add_reference(buffer.get(), text, part);
+  evhttp_send_reply_chunk(request_, buffer.get());
+}
+
+// libevent would write only in a later turn of the loop, after any other work and any wait for a core. Its
+// buffer must be empty. It gets whatever the socket doesn't take, and so meets any error too.
+bool HttpExchange::send_in_time(std::string_view ending, Duration due) {
+  const std::string bytes =
+      request_->chunked != 0 ? fmt::format("{:x}\r\n{}\r\n", ending.size(), ending) : std::string(ending);
+  bufferevent* socket = socket_of(request_);
+  SSL* session = bufferevent_openssl_get_ssl(socket);
+  if (steady_clock() > due) return false;
+  const auto sent = static_cast<std::size_t>(std::max<ssize_t>(
+      0, session != nullptr ? SSL_write(session, bytes.data(), static_cast<int>(bytes.size()))
+                            : ::send(bufferevent_getfd(socket), bytes.data(), bytes.size(), MSG_NOSIGNAL)));
+  if (sent == bytes.size()) return true;
+  ERR_clear_error();
+  bufferevent_write(socket, bytes.data() + sent, bytes.size() - sent);
+  return true;
+}
+
+// With a limit of one byte, a socket is writable only once it has sent everything.
+void HttpExchange::await_empty_socket(Duration due) {
+  const bool awaits_kernel = queued_bytes() == waiting_bytes_;
+  if (std::exchange(awaits_kernel_, awaits_kernel) != awaits_kernel)
+    limit_unsent(request_, awaits_kernel ? 1 : usual_unsent_limit());
+  if (!writable_) {
+    const auto resume = [this] { pass_on_waiting(); };
+    writable_.emplace(loop_, Event::On::writable, bufferevent_getfd(socket_of(request_)), resume);
+    lateness_.emplace(loop_, resume);
+    writable_->start();
+  }
+  lateness_->start_in(std::min<Duration>(due - steady_clock(), 1s) + 1ms);
+}
+
+int HttpExchange::usual_unsent_limit() const { return ends_by_closing_ ? unsent_before_alert_bytes : 0; }
+
+void HttpExchange::stop_waiting() {
+  if (std::exchange(awaits_kernel_, false) && evhttp_request_get_connection(request_) != nullptr)
+    limit_unsent(request_, usual_unsent_limit());
+  writable_.reset();
+  lateness_.reset();
 }
 
 void HttpExchange::end() {
   if (!is_open()) return;
   // Nothing can say any more when these will leave.
   for (Chunk& chunk : waiting_) chunk.due = chunk.mark_late ? Duration::min() : chunk.due;
-  while (!waiting_.empty()) pass_on_first();
+  pass_on_waiting();
   evhttp_send_reply_end(release());
 }
 
@@ -247,7 +307,8 @@ void HttpServer::look_for_credential(evbuffer* input) {
 
 HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler handler,
                        MaySendMuch may_send_much)
-    : may_send_much_(std::move(may_send_much)),
+    : loop_(loop),
+      may_send_much_(std::move(may_send_much)),
       tls_(std::move(tls)),
       handler_(std::move(handler)),
       door_(loop, tls_),
@@ -273,7 +334,7 @@ HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler h
   const auto serve = [](evhttp_request* request, void* self) {
     try {
       HttpServer& server = *static_cast<HttpServer*>(self);
-      server.handler_(std::make_shared<HttpExchange>(request, server.door_));
+      server.handler_(std::make_shared<HttpExchange>(server.loop_, request, server.door_));
     } catch (const std::exception& error) {
       log::warn("an HTTP request failed: {}", error.what());
     }

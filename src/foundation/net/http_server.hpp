@@ -17,19 +17,21 @@ using SharedText = std::shared_ptr<const std::string>;  // Any number of answers
 
 inline SharedText share(std::string text) { return std::make_shared<const std::string>(std::move(text)); }
 
-// One request and its answer. Its methods are for the server's loop; another thread posts to that.
-// An exchange that is dropped unanswered gets a 500, and one dropped half answered is cut off.
 // Part of a chunked answer.
 struct Chunk {
+  static constexpr std::size_t ending_bytes_max = 8 << 10;  // A new connection may send so much at once.
+
   SharedText text;
-  // If it leaves the answer's queue after this time by the steady clock, it goes as `mark_late` has it.
+  // If its ending leaves the machine after this time by the steady clock, that goes as `mark_late` has it.
   Duration due = Duration::max();
-  std::string (*mark_late)(std::string_view text) = nullptr;
+  std::string (*mark_late)(std::string_view ending) = nullptr;
 };
 
+// One request and its answer. Its methods are for the server's loop; another thread posts to that.
+// An exchange that is dropped unanswered gets a 500, and one dropped half answered is cut off.
 class HttpExchange {
  public:
-  HttpExchange(evhttp_request* request, HttpDoor& door);
+  HttpExchange(Loop& loop, evhttp_request* request, HttpDoor& door);
   HttpExchange(const HttpExchange&) = delete;
   HttpExchange& operator=(const HttpExchange&) = delete;
   ~HttpExchange();
@@ -70,10 +72,19 @@ class HttpExchange {
   void add_headers(const HttpFields& reply_headers);
 
   void pass_on_waiting();
-  void pass_on_first();
+  void pass_on(const SharedText& text, std::string_view part);
+  bool send_in_time(std::string_view ending, Duration due);
+  void await_empty_socket(Duration due);
+  void stop_waiting();
+  [[nodiscard]] int usual_unsent_limit() const;
 
-  std::deque<Chunk> waiting_;  // The first has a due time, and leaves once the socket has all before it.
-  std::size_t waiting_bytes_ = 0;
+  Loop& loop_;
+  // The first has a due time. Its ending is kept back until all before it has left, or that time has passed.
+  std::deque<Chunk> waiting_;
+  std::size_t waiting_bytes_ = 0, passed_bytes_ = 0;  // The latter are of the first.
+  std::optional<Event> writable_;
+  std::optional<Timer> lateness_;
+  bool awaits_kernel_ = false;
   evhttp_request* request_;
   HttpDoor& door_;
   bool admitted_ = false;
@@ -100,6 +111,7 @@ class HttpServer {
  private:
   void look_for_credential(evbuffer* input);
 
+  Loop& loop_;
   MaySendMuch may_send_much_;
   TlsPtr tls_;
   Handler handler_;

@@ -152,8 +152,9 @@ std::string Rendering::render(const client::Estimate& whole, const grid::ModelPt
 net::Chunk Rendering::render_live(const client::Estimate& whole, const grid::ModelPtr& model) {
   net::SharedText text = net::share(render(whole, model));
   if (binary_ || whole.mark != wire::Mark::first || whole.overdue) return {std::move(text)};
-  return {std::move(text), whole.due,
-          [](std::string_view line) { return fmt::format(R"({{"overdue":true,{})", line.substr(1)); }};
+  return {std::move(text), whole.due, [](std::string_view ending) {
+            return std::string(ending.substr(0, ending.rfind('}'))) + ",\"overdue\":true}\n";
+          }};
 }
 
 // A first record fits the bus list that stands, with no value for a skipped cell's buses. A correction of one

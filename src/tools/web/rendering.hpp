@@ -104,7 +104,7 @@ class Rendering {
   // What must come before records of this model, whenever the model changes.
   std::string bus_list(const grid::ModelPtr& model);
   std::string render(const client::Estimate& whole, const grid::ModelPtr& model);
-  // A first record in JSON is marked as overdue if it waits in the gateway until after its deadline.
+  // A first record in JSON is marked as overdue if its end leaves the gateway's machine after its deadline.
   net::Chunk render_live(const client::Estimate& whole, const grid::ModelPtr& model);
   [[nodiscard]] std::string render(const client::Skipped& skipped, Slot until_slot) const;
   [[nodiscard]] std::string render(wire::MissedCorrections missed) const;
