@@ -50,3 +50,7 @@ The list of shifts was first read at every start of a store. That one more job c
 A trace showed the cause. The test's frozen store wakes with part of a window that the others have summarised and deleted. Their horizon of deletion then goes back by several windows, most likely because the frames that waited for that store look like a slow clock's. So the window counted as kept again, and repair copied the remnant to two more stores. On three stores it passed for saved frames that the summary lacked. A store now copies no frames into a window that it has deleted and that is too old for new frames, unless it is protected or can be regained whole. All 40 seeds pass.
 
 A first guess was that a deleted window waited for its summary along with the rest of its page. A change for that made no difference to any seed, and was dropped.
+
+## Hiding the earlier copy
+
+Leaving out the moved copy, in place of the later one, would let no liar hide a usable frame. But in the honest case it is the moved copy that has the true time, so reads would keep only the wrong one. A read of the earlier span would also lose a frame that it had given before. So both stay, and `test_a_resent_frame_whose_clock_is_far_ahead_is_read_once` holds the promise in its strict form.

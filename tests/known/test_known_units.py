@@ -45,6 +45,10 @@ def test_an_old_summary_of_deleted_frames_gives_no_forgery(lab):
     unit(lab, "store", "ThatWereMadeWithoutTheSecretGiveNoForgeryOnceTheirFramesAreDeleted")
 
 
+def test_a_resent_frame_whose_clock_is_far_ahead_is_read_once(lab):
+    unit(lab, "store", "AreReadOnceThoughResentToASpare")
+
+
 def test_late_frames_make_corrections_under_overload(lab):
     unit(lab, "replica", "StillLetsLateFramesMakeCorrections")
 

@@ -4,6 +4,7 @@
 
 #include "archive/reader/export.hpp"
 #include "store/rig.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -100,6 +101,21 @@ TEST(MovedFrames, AreMarkedAtAllButTheEarliestOfTheirPlaces) {
     for (SimulatedHost* store : std::span(rig.stores).first(2)) Rig::destroy(store);
     EXPECT_TRUE(places_in(rig) == expected);
   }
+}
+
+// A spare that never saw the first copy files the resend under its stamp, which has come meanwhile.
+TEST(MovedFrames, DISABLED_AreReadOnceThoughResentToASpare) {
+  Rig rig;
+  const Slot stamped = rig.slot_now(), born = stamped - 70 * Slot{rig.site->settings.rate.per_second};
+  const SampleFrame ahead = rig.station(3).frame(stamped);
+  file_under(rig, 0, ahead, born, wire::delay_of_moved_frame);
+  file_under(rig, 1, ahead, stamped, wire::code_of_presumed_time);
+  rig.world.run_for(30s);
+  ASSERT_TRUE(rig.wait_for("three_copies"));
+  Places places = places_in(rig);
+  ASSERT_TRUE(places[ahead.frame].contains(born));
+  PROMISE();
+  EXPECT_EQ(places[ahead.frame].size(), 1U);
 }
 
 // The clock was set back, so the stamps come again. A path may bring only two versions for a slot.
