@@ -117,8 +117,22 @@ The wrong remedies among four errors were of three kinds.
 
 The three wrong remedies of seeds 20,000 to 20,449 are gone. At first a remedy was withheld whenever the rival needed at most one more cause. With 20 errors in 100 buses, that mended 233 in place of 343. The present rule mends 807 in place of 828 on 150 such fleets, with 4 wrong remedies in place of 7. Under the first rule, 6,000 fleets with one error lost one remedy of 1,138, and had no wrong one.
 
+## Pairs as rivals
+
+Seeds 40,000 to 48,999 had eight wrong remedies among four errors. We had taken such cases for a limit. But seven of them scaled a current, and for each of those two other mistakes nearby fitted just as well. So a remedy that scales is now tried against every pair of nearby series currents and zero injections, each within what a usual mistake can do. If a pair fits, all are named and none is corrected. A pair costs no further solve, only the overlap of two responses.
+
+| The pairs are drawn from | Wrong remedies | Ratios of 5 or 0.2 mended, of 2,875 | Of 0.8 or 1.25, of 2,900 |
+|---|---|---|---|
+| Nothing, as before | 8 | 2,281 | 1,565 |
+| Branches | 5 | 2,252 | 1,494 |
+| **Branches and zero injections** | 1 | 2,040 | 1,400 |
+| The same, with no margin for a tie | 1 | 2,085 | 1,434 |
+| Those and other currents' ratios | 1 | 1,737 | 991 |
+
+In every row, other currents do count against one ratio on several channels. Against a lone CT they don't: its far CT and its line's impedance, both off by just that ratio, always fit.
+
 ## What is left
 
-Two errors side by side can leave just the readings of one other. Take a current that feeds a bus with no load, whose other line has a voltage sensor at each end. If that current reads twice the truth, it is twice the flow that those voltages give. So it is if the sensor is sound and that line has half the model's impedance, or if an unlisted load takes the rest. The first is a rival that is always tried. But where a third reading rules out each alone, both together can still fit, and no test of one operating point can tell them from the ratio. The single mistake is then named. That gives about one wrong remedy in 1,300 where every fleet has four errors. We took the six that are left for this kind from their lists of errors, and didn't prove each. Seed 42,120 still has a wrong ratio on four currents, which we didn't trace.
+Seed 47,943 has two stations that are both turned by 30°, and the sound voltage between them gets the remedy. Any single mistake has the readings of enough others together, so the fewest causes are still named.
 
 Nor can one operating point tell a tap far outside its range from two ratios behind it. There the usual mistake is named.

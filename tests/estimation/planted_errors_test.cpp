@@ -270,13 +270,21 @@ TEST(PlantedErrors, NoRemedyIsProposedWhereTwoOtherMistakesFitToo) {
       {30419, "the same, with more of the model in doubt"},
       {40035, "an impedance and a slight ratio, against one ratio on two currents"},
       {41515, "two impedances, against one ratio on three currents"},
+      {40989, "an impedance and an unlisted load, against a ratio"},
+      {42120, "an impedance and a slight ratio, against one ratio on four currents"},
+      {45439, "a voltage's ratio, against a turn with a ratio of an idle current"},
+      {48540, "two impedances, against a ratio"},
+      {48695, "a rotation and a second mistake, against a rotation with a ratio"},
+      {48915, "the same, and two impedances against a ratio"},
       {42359, "a ratio and an impedance, against that ratio on two currents"}};
   for (const auto& [seed, what] : seeds) EXPECT_EQ(judge_planted(seed, 1, 4).second, 0) << what;
 }
 
 // Two errors side by side can leave just the readings of one other.
 TEST(PlantedErrors, SeveralAtOnceSeldomBringAWrongRemedy) {
-  const auto [tallies, wrong] = judge_planted(0, 300, 4);
+  const char *first = std::getenv("MERIDIAN_FIRST_SEED"), *seeds = std::getenv("MERIDIAN_SEEDS");
+  const auto [tallies, wrong] =
+      judge_planted(first != nullptr ? std::stoi(first) : 0, seeds != nullptr ? std::stoi(seeds) : 300, 4);
   int mended = 0;
   for (const auto& [kind, tally] : tallies) mended += tally.mended;
   EXPECT_LE(wrong, mended / 100);

@@ -41,6 +41,34 @@ class BranchErrors {
     return changes_for(1.0 / std::conj(ratio()), -1);
   }
 
+  // Whether a usual mistake could add that series current, with which the voltages shift so.
+  // An impedance may be of any size, and of about the model's angle. A tap may move the magnitude, and a
+  // shift the angle.
+  [[nodiscard]] bool could_add(Complex added_pu, double sigma_pu, const auto& shift_pu) const {
+    constexpr double turn_max_rad = to_radians(25), tap_error_max = 0.2;
+    constexpr double drop_max_pu = 1.1;  // That of a dead end, or of 60 degrees.
+    const auto fitted_pu = [&](NodeIndex node) { return misfit_.voltage_pu(node) + shift_pu(node); };
+    const Complex near_pu = fitted_pu(layout_.rows->from_node(index_)) / ratio(),
+                  far_pu = fitted_pu(branch_.to);
+    if (std::max(std::abs(near_pu), std::abs(far_pu)) > credible_voltage_max_pu ||
+        std::abs(near_pu - far_pu) > drop_max_pu)
+      return false;
+    const Complex modelled_pu = (near_pu - far_pu) / branch_.impedance_pu;
+    const Complex real_pu = modelled_pu + added_pu;
+    const double slack_pu = plausible_sigmas * sigma_pu;
+    const double excess_rad = std::clamp(std::abs(std::arg(modelled_pu * std::conj(real_pu))) - turn_max_rad,
+                                         0.0, std::numbers::pi / 2);
+    const bool is_impedance =
+        std::min(std::abs(modelled_pu), std::abs(real_pu)) * std::sin(excess_rad) <= slack_pu;
+    // An open line draws no charging current either, which this fit can only put into the series current.
+    const bool is_open = std::abs(real_pu) < std::sqrt(layout_.branches[index_].charging_squared) + slack_pu;
+    const Complex move = added_pu * branch_.impedance_pu / far_pu;
+    const double stray_max = tap_turn_share * std::abs(move) + slack_pu * std::abs(branch_.impedance_pu);
+    const bool is_tap = std::abs(move) < tap_error_max && std::abs(move.imag()) < stray_max;
+    const bool is_shift = std::abs(std::abs(1.0 + move) - 1) < stray_max;
+    return is_impedance || is_open || (branch_.transformer && (is_tap || is_shift));
+  }
+
  private:
   [[nodiscard]] Complex ratio() const { return std::polar(branch_.tap, branch_.shift_rad); }
   [[nodiscard]] Complex voltage_at(BusIndex bus) const {
@@ -70,35 +98,11 @@ class BranchErrors {
     return is_reactive ? response.gain() : 0;
   }
 
-  // An impedance may be of any size, and of about the model's angle. A tap may move the magnitude, and a
-  // shift the angle.
   [[nodiscard]] double gain_of_series() const {
-    constexpr double turn_max_rad = to_radians(25), tap_error_max = 0.2;
-    constexpr double drop_max_pu = 1.1;  // That of a dead end, or of 60 degrees.
     const Misfit::Response response = misfit_.respond_to(series_changes());
-    if (!response.shows()) return 0;
-    const auto fitted_pu = [&](NodeIndex node) {
-      return misfit_.voltage_pu(node) + response.multiple() * response.shift_pu[node];
-    };
-    const Complex near_pu = fitted_pu(layout_.rows->from_node(index_)) / ratio(),
-                  far_pu = fitted_pu(branch_.to);
-    if (std::max(std::abs(near_pu), std::abs(far_pu)) > credible_voltage_max_pu ||
-        std::abs(near_pu - far_pu) > drop_max_pu)
-      return 0;
-    const Complex modelled_pu = (near_pu - far_pu) / branch_.impedance_pu;
-    const Complex real_pu = modelled_pu + response.multiple();
-    const double slack_pu = plausible_sigmas * response.sigma();
-    const double excess_rad = std::clamp(std::abs(std::arg(modelled_pu * std::conj(real_pu))) - turn_max_rad,
-                                         0.0, std::numbers::pi / 2);
-    const bool is_impedance =
-        std::min(std::abs(modelled_pu), std::abs(real_pu)) * std::sin(excess_rad) <= slack_pu;
-    // An open line draws no charging current either, which this fit can only put into the series current.
-    const bool is_open = std::abs(real_pu) < std::sqrt(layout_.branches[index_].charging_squared) + slack_pu;
-    const Complex move = response.multiple() * branch_.impedance_pu / far_pu;
-    const double stray_max = tap_turn_share * std::abs(move) + slack_pu * std::abs(branch_.impedance_pu);
-    const bool is_tap = std::abs(move) < tap_error_max && std::abs(move.imag()) < stray_max;
-    const bool is_shift = std::abs(std::abs(1.0 + move) - 1) < stray_max;
-    return is_impedance || is_open || (branch_.transformer && (is_tap || is_shift)) ? response.gain() : 0;
+    const auto shift_pu = [&](NodeIndex node) { return response.multiple() * response.shift_pu[node]; };
+    return response.shows() && could_add(response.multiple(), response.sigma(), shift_pu) ? response.gain()
+                                                                                          : 0;
   }
 
   const Misfit& misfit_;
@@ -282,6 +286,57 @@ Explanation fit_factor(const Misfit& misfit, std::vector<ChannelIndex> channels)
           .sigma = response.sigma(),
           .is_far_fetched = std::abs(factor) <= leak_factor_min &&
                             classify_factor({}, factor, response.sigma()).cause == WiringCause::other_error};
+}
+
+std::vector<Explanation> find_rival_pairs(const Misfit& misfit, const Explanation& ratio,
+                                          const std::set<BusIndex>& near) {
+  using enum Explanation::Kind;
+  const Layout& layout = misfit.layout();
+  std::vector<std::pair<Explanation, Misfit::Response>> causes;
+  const auto add = [&](Explanation cause, std::span<const RowChange> changes) {
+    if (Misfit::Response response = misfit.respond_to(changes); response.shows())
+      causes.emplace_back(std::move(cause), std::move(response));
+  };
+  std::set<BranchIndex> branches;
+  for (const BusIndex index : near) {
+    for (const grid::BranchEnd& end : layout.topology.ends_at(index)) branches.insert(end.branch);
+    if (const RowIndex row = layout.rows->zero_injection_row(index); row >= 0)
+      add({bus, {}, index}, std::array{RowChange{row, 1}});
+  }
+  for (const BranchIndex index : branches) {
+    if (!misfit.is_closed(index) || misfit.doubted_branches[index] != 0) continue;
+    add({branch, {}, index}, BranchErrors(misfit, index).series_changes());
+    // A lone CT's ratio always has the rival that its far CT and its branch are both off by just that ratio.
+    for (const ChannelIndex channel : layout.currents_on[index]) {
+      if (ratio.channels.size() > 1 && std::ranges::count(ratio.channels, channel) == 0)
+        add({factor, {channel}}, std::array{RowChange{channel, misfit.values_pu[channel]}});
+    }
+  }
+  std::vector<Explanation> rivals;
+  for (std::size_t first = 0; first < causes.size(); ++first) {
+    for (std::size_t second = 0; second < first; ++second) {
+      const Misfit::Response &one = causes[first].second, &other = causes[second].second;
+      const Complex overlap = misfit.overlap(one, other);
+      const double apart = 1 - std::norm(overlap) / (one.curvature * other.curvature);
+      if (apart < 1e-6) continue;  // They are one cause to the readings, and each has been tried alone.
+      const Complex of_one = (one.multiple() - overlap * other.multiple() / one.curvature) / apart;
+      const Complex of_other = other.multiple() - std::conj(overlap) * of_one / other.curvature;
+      const double gain = -(std::conj(of_one) * one.slope + std::conj(of_other) * other.slope).real();
+      const auto shift_pu = [&](NodeIndex node) {
+        return of_one * one.shift_pu[node] + of_other * other.shift_pu[node];
+      };
+      const auto is_usual = [&](std::size_t at, Complex multiple) {
+        const auto& [cause, response] = causes[at];
+        const double sigma = response.sigma() / std::sqrt(apart);
+        if (cause.kind == factor)
+          return classify_factor({}, 1.0 + multiple, sigma).cause == WiringCause::wrong_ratio;
+        return cause.kind == bus || BranchErrors(misfit, cause.index).could_add(multiple, sigma, shift_pu);
+      };
+      if (gain > ratio.gain - misfit_tie_margin && is_usual(first, of_one) && is_usual(second, of_other))
+        rivals.insert(rivals.end(), {causes[first].first, causes[second].first});
+    }
+  }
+  return rivals;
 }
 
 std::vector<Explanation> explain_worst_misfit(Misfit& misfit) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "estimation/commissioning/misfit.hpp"
 
 namespace meridian::estimation {
@@ -31,6 +33,10 @@ struct Explanation {
 
 // Of those of the channels that are in use. Its gain is 0 if nothing checks them.
 Explanation fit_factor(const Misfit& misfit, std::vector<ChannelIndex> channels);
+
+// The mistakes at those buses of which some two together fit as well as that ratio does.
+std::vector<Explanation> find_rival_pairs(const Misfit& misfit, const Explanation& ratio,
+                                          const std::set<BusIndex>& near);
 
 // Solves, and gives every cause that fits the worst misfit, the best first. None if all fits.
 std::vector<Explanation> explain_worst_misfit(Misfit& misfit);

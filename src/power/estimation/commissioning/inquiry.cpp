@@ -9,6 +9,17 @@
 namespace meridian::estimation {
 namespace {
 
+WiringFault all_of(const std::vector<Explanation>& explanations) {
+  WiringFault suspects{WiringCause::undecided};
+  for (const Explanation& one : explanations) {
+    WiringFault its{WiringCause::undecided, one.channels};
+    if (one.kind == Explanation::Kind::branch) its.branches = {one.index};
+    if (one.kind == Explanation::Kind::bus) its.buses = {one.index};
+    suspects.add_suspects_of(its);
+  }
+  return suspects;
+}
+
 // First every misfit's suspects are set aside, until the rest fits. Then each set of them is judged alone
 // against that rest, so that no verdict stands on a reading or a branch that is itself in doubt.
 class Inquiry {
@@ -33,17 +44,6 @@ class Inquiry {
     int splits = 0;  // How often it turned out to be several misfits.
   };
   static constexpr int splits_max = 3;
-
-  static WiringFault all_of(const std::vector<Explanation>& explanations) {
-    WiringFault suspects{WiringCause::undecided};
-    for (const Explanation& one : explanations) {
-      WiringFault its{WiringCause::undecided, one.channels};
-      if (one.kind == Explanation::Kind::branch) its.branches = {one.index};
-      if (one.kind == Explanation::Kind::bus) its.buses = {one.index};
-      suspects.add_suspects_of(its);
-    }
-    return suspects;
-  }
 
   void set_misfits_aside(int splits) {
     for (auto found = explain_worst_misfit(misfit_); !found.empty(); found = explain_worst_misfit(misfit_))
@@ -240,6 +240,23 @@ void withhold_contested_remedies(Misfit& misfit, std::span<const Complex> read_p
   }
 }
 
+// No mistake in the model turns a current by a usual angle, but two side by side can scale one. So a remedy
+// that scales is withheld if two other mistakes fit as well, with only its turn applied.
+void withhold_ratios_with_rival_pairs(Misfit& misfit, std::vector<WiringFault>& faults) {
+  for (WiringFault& fault : faults) {
+    if (!fault.has_remedy() || fault.is_plain_turn() || fault.is_of_a_delta()) continue;
+    const std::vector<Complex> mended_pu = misfit.values_pu;
+    for (const ChannelIndex channel : fault.channels) misfit.values_pu[channel] /= std::abs(fault.factor);
+    misfit.solve();
+    const std::vector<Explanation> rivals =
+        find_rival_pairs(misfit, fit_factor(misfit, fault.channels), buses_near(misfit.layout(), fault));
+    misfit.values_pu = mended_pu;
+    if (rivals.empty()) continue;
+    fault = {WiringCause::undecided, fault.channels};
+    fault.add_suspects_of(all_of(rivals));
+  }
+}
+
 }  // namespace
 
 std::vector<WiringFault> inquire(Misfit& misfit) {
@@ -248,6 +265,7 @@ std::vector<WiringFault> inquire(Misfit& misfit) {
   const std::vector<Complex> read_pu = misfit.values_pu;
   std::vector<WiringFault> faults = Inquiry(misfit).judge();
   withhold_contested_remedies(misfit, read_pu, faults);
+  withhold_ratios_with_rival_pairs(misfit, faults);
   // Power may really flow that way today, so there is no remedy.
   const std::vector<ChannelIndex> mirrored = misfit.find_mirrored();
   for (const ChannelIndex channel : mirrored) faults.push_back({WiringCause::undecided, {channel}, -1});

@@ -99,6 +99,7 @@ Misfit::Response Misfit::respond_to(std::span<const RowChange> changes) const {
   for (const auto& [row, by_pu] : changes) {
     if (solution_->used[row] == 0) continue;
     const Complex weighted = by_pu / problem_.variances[row];
+    response.changes.push_back({row, by_pu});
     response.slope += std::conj(weighted) * solution_->residuals_pu[row];
     response.weight += (std::conj(weighted) * by_pu).real();
     for (const solver::Term& term : layout_.rows->terms(row)) {
@@ -112,6 +113,17 @@ Misfit::Response Misfit::respond_to(std::span<const RowChange> changes) const {
     if (pull[node] != 0.0) response.curvature -= (std::conj(pull[node]) * response.shift_pu[node]).real();
   }
   return response;
+}
+
+Complex Misfit::overlap(const Response& one, const Response& other) const {
+  Complex sum;
+  for (const auto& [row, by_pu] : one.changes) {
+    const auto shared = std::ranges::find(other.changes, row, &RowChange::row);
+    const Complex left_pu = (shared != other.changes.end() ? shared->by_pu : 0.0) -
+                            layout_.rows->evaluate_at_nodes(row, other.shift_pu, problem_.branch_open);
+    sum += std::conj(by_pu) * left_pu / problem_.variances[row];
+  }
+  return sum;
 }
 
 double Misfit::Response::gain_beside(const Response& other) const {

@@ -23,11 +23,12 @@ struct RowChange {
 class Misfit {
  public:
   struct Response {
-    Complex slope;                  // dᴴWr.
-    double curvature = 0;           // dᴴMd.
-    double weight = 0;              // dᴴWd.
-    std::vector<Complex> pull;      // By node: HᴴWd.
-    std::vector<Complex> shift_pu;  // By node: how the estimate moves with d.
+    Complex slope;                   // dᴴWr.
+    double curvature = 0;            // dᴴMd.
+    double weight = 0;               // dᴴWd.
+    std::vector<RowChange> changes;  // d, in the rows that are used.
+    std::vector<Complex> pull;       // By node: HᴴWd.
+    std::vector<Complex> shift_pu;   // By node: how the estimate moves with d.
 
     // Whether any multiple of d would show in the residuals.
     [[nodiscard]] bool shows() const {
@@ -59,6 +60,7 @@ class Misfit {
     return std::ranges::any_of(channels, [&](ChannelIndex one) { return !layout_.meters[one].is_current(); });
   }
   [[nodiscard]] Response respond_to(std::span<const RowChange> changes) const;
+  [[nodiscard]] Complex overlap(const Response& one, const Response& other) const;  // dᴴMe.
   [[nodiscard]] double score_of(RowIndex row) const;
   [[nodiscard]] Worst find_worst() const;
   // Whether the misfit along these changes is that one, in good part. It needs no product with P.
