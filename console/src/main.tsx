@@ -6,6 +6,7 @@ import { gateways } from "./data/gateways";
 import { Grid, type Subject } from "./data/grid";
 import { Live, type LiveState } from "./data/live";
 import { useAnswer } from "./data/useAnswer";
+import { forgetKept } from "./data/useKept";
 import { isoTime } from "./data/words";
 import type { Attention } from "./map/GridMap";
 import { Banner, StaleNotice } from "./panels/Banner";
@@ -123,6 +124,7 @@ const feed = new Live();
 let signings = 0;
 gateways.onNewUser = () => {
   feed.startOver();
+  forgetKept();
   root.render(<Page key={++signings} feed={feed} />);
 };
 root.render(<Page key={signings} feed={feed} />);

@@ -105,6 +105,24 @@ def test_signals_and_buses_are_overlaid_zoomed_to_one_frame_and_downloaded(site,
         assert float(rows[bus, "", quantity]["mean"]) == pytest.approx(estimated[short])
 
 
+def test_any_span_has_several_times_on_its_axis_and_a_scroll_is_one_step_back(site, browser):
+    start = datetime.now(UTC).replace(microsecond=0) - timedelta(minutes=1)
+    signal = "{station}/{channel}".format(**read_rows(site.folder / "channels.csv")[0])
+    for seconds in range(9, 16):
+        span = [start, start + timedelta(seconds=seconds)]
+        browser.run("location.hash = arguments[0]",
+                    "plots&signal={}&from={:%FT%TZ}&to={:%FT%TZ}".format(signal, *span))
+        wait_for(lambda: span_shown(browser) == span and count(browser, ".plot"), "the span")
+        assert count(browser, ".plot:first-of-type text[text-anchor=middle]") > 1, seconds
+    steps = browser.run("return history.length")
+    browser.run("""for (const deltaY of [-1, 1, -1, 1]) {
+        const notch = new WheelEvent("wheel", {deltaY, clientX: 400, bubbles: true});
+        document.querySelector(".plot svg").dispatchEvent(notch);
+    }""")
+    wait_for(lambda: span_shown(browser) != span, "the zoom")
+    assert browser.run("return history.length") == steps + 1
+
+
 def test_a_substation_shows_its_switches_a_wrong_report_and_a_stale_feed(site, browser):
     api = Api(site, token=site.run("user add", "ems", "--role", "scada").stdout.split()[-1])
 

@@ -20,17 +20,22 @@ export function useAddress(): { view: View; fields: URLSearchParams } {
   return { view: views.find((view) => fields.has(view)) ?? "live", fields };
 }
 
-/** Gives each of these fields these values, in place of those that it has in `hash`. */
-export function amendAddress(changes: Record<string, string[]>, hash = location.hash) {
+/**
+ * Gives each of these fields these values, in place of those that it has in `hash`. With `replaces`, Back
+ * passes over the view that is left.
+ */
+export function amendAddress(changes: Record<string, string[]>, hash = location.hash, replaces = false) {
   const fields = fieldsOf(hash);
   for (const [name, values] of Object.entries(changes)) {
     fields.delete(name);
     for (const value of values) fields.append(name, value);
   }
-  location.hash = String(fields)
+  const next = String(fields)
     .replace(/\+/g, "%20")
     .replace(/%2F|%3A/g, decodeURIComponent)
     .replace(/=(?=&|$)/g, "");
+  if (replaces) location.replace(`#${next}`);
+  else location.hash = next;
 }
 
 export function goTo(view: View, moment?: string) {

@@ -2,6 +2,7 @@ import { useContext, useMemo, useRef, useState } from "react";
 import type { EventBoard, GridEvent } from "../data/answers";
 import { gateways, messageOf } from "../data/gateways";
 import type { Grid, Picture, Subject } from "../data/grid";
+import { useKept } from "../data/useKept";
 import { clockTime, counted, isoTime } from "../data/words";
 import type { Callout } from "../map/paint";
 import { listOfDoubts, Navigation, NoteField } from "./common";
@@ -99,7 +100,7 @@ export function Events({
   const [showAll, setShowAll] = useState(false);
   // By id. They outlast their cards, which go with any failed poll.
   const [attempts, setAttempts] = useState<Record<string, { failure?: string } | undefined>>({});
-  const [notes, setNotes] = useState<Record<string, string | undefined>>({});
+  const [notes, setNotes] = useKept<Record<string, string | undefined>>("events' notes", {});
   const acknowledge = (id: string) => {
     const keep = (attempt: { failure?: string }) => setAttempts((before) => ({ ...before, [id]: attempt }));
     keep({});

@@ -1,5 +1,5 @@
 import { scaleLinear, scaleUtc } from "d3-scale";
-import { type PointerEvent, useEffect, useRef, useState } from "react";
+import { type PointerEvent, useEffect, useRef, useState, type WheelEvent } from "react";
 import { extentOf } from "../map/layout";
 import { type Signal, type Span, type Trace, troublesAt } from "./traces";
 
@@ -8,6 +8,8 @@ const pixelsPerTick = 150;
 /** Fewer intervals than this are each shown as a dot. */
 const dotsMax = 120;
 const dotReach = 4;
+/** Notches of the wheel that follow each other are one step in the browser's history. */
+const oneScrollWithinMs = 2000;
 
 interface Props {
   title: string;
@@ -19,7 +21,7 @@ interface Props {
   pointed?: number;
   point: (slot?: number) => void;
   show: (span: Span) => void;
-  zoom: (factor: number, aroundSlot: number) => void;
+  zoom: (factor: number, aroundSlot: number, replaces: boolean) => void;
 }
 
 /** Lines are drawn through neither a gap nor an angle's wrap. */
@@ -67,17 +69,24 @@ export function Plot({ title, traces, span, rate, colourOf, pointed, point, show
   const times = scaleUtc()
     .domain(span.map((slot) => (1000 * (slot - 0.5)) / rate))
     .ticks(width / pixelsPerTick)
-    // The 31st would overlap the next 1st.
-    .filter(
-      (time, place, all) =>
-        !(x((+all[place + 1] * rate) / 1000) - x((+time * rate) / 1000) < pixelsPerTick / 2),
-    );
+    // From the right, so that the 31st gives way to the next 1st.
+    .reduceRight<Date[]>((kept, time) => {
+      const overlaps = x((+kept[0] * rate) / 1000) - x((+time * rate) / 1000) < pixelsPerTick / 2;
+      return overlaps ? kept : [time, ...kept];
+    }, []);
 
   const slotAt = ({ clientX }: { clientX: number }) =>
     Math.max(
       span[0],
       Math.min(span[1] - 1, Math.round(x.invert(clientX - svg.current!.getBoundingClientRect().left))),
     );
+  const scrolledAtMs = useRef(-Infinity);
+  const scroll = (event: WheelEvent) => {
+    if (event.deltaY === 0) return;
+    const goesOn = event.timeStamp - scrolledAtMs.current < oneScrollWithinMs;
+    scrolledAtMs.current = event.timeStamp;
+    zoom(event.deltaY > 0 ? 1.5 : 1 / 1.5, slotAt(event), goesOn);
+  };
   const endDrag = (event: PointerEvent) => {
     const slot = slotAt(event);
     if (draggedFrom !== undefined && Math.abs(x(slot) - x(draggedFrom)) > 3)
@@ -137,7 +146,7 @@ export function Plot({ title, traces, span, rate, colourOf, pointed, point, show
           onPointerMove={(event) => point(slotAt(event))}
           onPointerUp={endDrag}
           onPointerLeave={() => point(undefined)}
-          onWheel={(event) => event.deltaY !== 0 && zoom(event.deltaY > 0 ? 1.5 : 1 / 1.5, slotAt(event))}
+          onWheel={scroll}
         >
           {values.length > 0 &&
             y.ticks(yTickCount).map((tick) => (

@@ -78,18 +78,19 @@ export const PlotsView = memo(function PlotsView(props: {
   const [from, until] = span;
   const [fromText, toText] = span.map((slot) => isoTime((1000 * slot) / rate));
 
-  const show = (next: Span) => {
+  const show = (next: Span, replaces = false) => {
     setMistake("");
-    amendAddress({ from: [timeOfSlot(next[0], rate)], to: [timeOfSlot(next[1], rate)] });
+    const times = { from: [timeOfSlot(next[0], rate)], to: [timeOfSlot(next[1], rate)] };
+    amendAddress(times, location.hash, replaces);
   };
-  const zoom = (factor: number, around = (from + until - 1) / 2) => {
+  const zoom = (factor: number, around = (from + until - 1) / 2, replaces = false) => {
     const length = Math.min(
       Math.max(1, (factor > 1 ? Math.ceil : Math.floor)(factor * (until - from))),
       rate * longestS,
     );
     const first = Math.round(around + 0.5 - (length * (around + 0.5 - from)) / (until - from));
     const end = Math.min(first + length, Math.max(until, presentSlot()));
-    show([end - length, end]);
+    show([end - length, end], replaces);
   };
   const pan = (direction: number) => {
     const step = direction * Math.ceil((until - from) / 2);

@@ -95,6 +95,21 @@ def test_an_events_caveats_and_the_blind_spots_are_shown(lab):
     assert "No islands." in browser.text("#events")
 
 
+def test_a_typed_note_outlasts_a_visit_to_another_view(lab):
+    site = running(lab)
+    await_watching(site)
+    browser = open_console(lab, site, operator_token(site))
+    browser.wait_text("#gateway", "(operator)")
+    amend_answers(browser, "/events", events=[SWING])
+    wait_for(lambda: browser.run('return document.querySelector("#events input") !== null'), "the card")
+    browser.type("#events input", "Called the plant")
+    browser.click("health")
+    wait_for(lambda: not browser.text("#events"), "the other view")
+    browser.click("live")
+    note = wait_for(lambda: browser.run('return document.querySelector("#events input")?.value'), "the note")
+    assert note == "Called the plant"
+
+
 def test_a_long_banner_fits_a_narrow_screen(lab):
     site = running(lab)
     browser = open_console(lab, site)
