@@ -32,8 +32,23 @@ The search now keeps the second wave if both are steady and it stands clear of t
 
 Judging the second wave by the leading branch alone missed three of those pairs, since it can have a node there. Any of the fitted branches now counts. A longer record wasn't needed, and would have cost memory for every branch.
 
-## What is left
+## Late, untold and falsely open
 
-- On 4 of those 1,600 grids, all at ten frames a second, a `disturbance` was dated 0.3 to 1.1 s late.
-- On one of them, a trip gave no event but for any limit that it passed. On one of the fresh 1,000, a lost load at ten frames a second with skipped estimates gave none either. We traced neither.
-- The estimates still call a line open if its flow falls to nothing just as another opens near it. No value depends on that.
+Seeds 10,000 to 12,999, with 14 changes each, had nine grids with an event that was missing or wrongly dated. All but one had skipped or thin estimates. We had put these down to the slow rate, and that was only a part of it.
+
+| Seeds | What had happened | Now |
+|---|---|---|
+| 11,294 | A voltage's alarm accounted for a step of 266 MW, of which it says nothing. | Only a limit on a flow or an angle does. |
+| 11,797 | One thin estimate called the line open. That accounted for the step, and was too short to be told as a trip. | An opening counts only if it holds in most of the last ticks. |
+| 12,794 | The only meter was unheard for 0.6 s, so nothing showed that the step was sudden. | A change between two steady levels is a disturbance, with `time_earliest`. A loss still has to be sudden. |
+| 11,528 and 11,604 | The event was dated by the first tick that showed it, with no `time_earliest`. | A disturbance goes back to the last tick with its meter, and a trip by the flows to the tick before the gap. |
+| 11,226, 11,531 and 11,846 | A later half cycle of the machines' swing passed for a step, as medians hid the earlier peaks. | It is no step if the flow has been at that level since another step of the last 2 s. |
+| 11,005 | The event was right. The test didn't allow `time_earliest` at a reclosing. | |
+
+The drawn changes now also assert that no estimate calls a closed line open. Seeds 31, 10,760 and 10,917 failed that. A flow that fell to nothing between live buses was taken for a trip if another branch had opened nearby, since branches open together as an island parts.
+
+| Option | Result |
+|---|---|
+| Drop that guess | No line was falsely open, but one of an island's 56 stayed in doubt for its first frames. |
+| Drop it where the lost flow had kept the ends visibly apart | Five of the six false cases stayed. Their flows were small, or swinging. |
+| **Keep it only where no closed branches join the two ends** | Both tests pass. An island's border is a cut, and a line that has only ebbed is still in its mesh. |

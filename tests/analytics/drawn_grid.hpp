@@ -4,6 +4,7 @@
 
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "analytics/detectors.hpp"
 #include "estimation/cell_estimators.hpp"
@@ -77,9 +78,13 @@ class DrawnGrid {
     Detectors detectors;
     std::map<std::string, Event> told;
     const auto show = [&](const estimation::Readings& readings) {
-      for (const Event& event :
-           detectors.add(model, readings.time, 1, estimators.estimate_each(readings).at(0)))
-        told[event.id] = event;
+      const estimation::State state = estimators.estimate_each(readings).at(0);
+      for (const estimation::Finding& finding : state.findings) {
+        if (finding.subject == estimation::Subject::branch &&
+            finding.reason == estimation::Reason::branch_open)
+          called_open.insert(finding.index);
+      }
+      for (const Event& event : detectors.add(model, readings.time, 1, state)) told[event.id] = event;
     };
     std::optional<estimation::Readings> late;
     constexpr int steps_per_second = 120;
@@ -118,6 +123,7 @@ class DrawnGrid {
   static constexpr Instant start{1'800'000'000s};
   std::vector<grid::Branch> lines;
   std::vector<Plant> plants;
+  std::set<int> called_open;  // By any estimate.
   int rate = 0;
   grid::ModelPtr model;
 

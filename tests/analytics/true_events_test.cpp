@@ -50,10 +50,13 @@ bool is_at(Instant time, double seconds, double within_s = 0.25) {
 }
 
 bool is_true(const Event& event, const Truth& truth) {
-  const Instant happens = DrawnGrid::start + from_seconds(DrawnGrid::happens_s);
-  const bool is_in_time = is_at(event.began, DrawnGrid::happens_s) ||
-                          (event.caveats.began_earliest.value_or(happens) < happens && happens < event.began);
-  if (event.kind == Kind::disturbance) return is_in_time || is_at(event.began, DrawnGrid::undone_s);
+  const auto began_at = [&](double seconds) {
+    const Instant time = DrawnGrid::start + from_seconds(seconds);
+    return is_at(event.began, seconds) ||
+           (event.caveats.began_earliest.value_or(time) < time && time < event.began);
+  };
+  const bool is_in_time = began_at(DrawnGrid::happens_s);
+  if (event.kind == Kind::disturbance) return is_in_time || began_at(DrawnGrid::undone_s);
   if (event.kind == Kind::line_trip && event.buses == truth.tripped) return is_in_time;
   if (truth.kind == Kind::line_trip && event.text.find("or else an unseen branch") != std::string::npos)
     return (is_in_time || is_at(event.began, DrawnGrid::undone_s)) &&
@@ -80,6 +83,8 @@ bool expect_only_true_events(int seed, Change change, bool is_busy) {
     EXPECT_TRUE(change != Change::none && is_true(event, truth))
         << "False: " << scene << ": " << event.text << " It began at " << format_time(event.began);
   }
+  for (const int line : grid.called_open)
+    EXPECT_EQ(line, truth.service.open_line) << "Called open: " << scene;
   EXPECT_TRUE(step_mw < 30 || has_died || !events.empty())
       << "Untold: " << scene << ", with a step of " << step_mw;
   return std::ranges::any_of(events,
@@ -126,6 +131,14 @@ TEST(DrawnLookalikes, AreNotNamedForWhatTheyResemble) {
       {10917, trip, "it brings another line's flow to nothing"},
       {10760, tripped_spur, "a swing then takes another line's flow through nothing"},
       {12180, idle_spur, "machines among dark buses hide most of the load that was lost"},
+      {11294, trip, "a voltage passes its limit, and no event names the trip"},
+      {11797, trip, "the same, with a bus in the dark"},
+      {12794, lost_load, "its only meter is unheard for 0.6 s"},
+      {11528, idle_spur, "its meter is next heard 0.4 s later"},
+      {11604, trip, "the flows show it only after skipped estimates"},
+      {11531, trip, "the swing after it, with ticks missing, has two levels"},
+      {11226, reclosing, "the same after a line is closed"},
+      {11846, reclosing, "the same at 60 frames a second"},
       {10357, tripped_spur, "the dead bus is missing from a thin estimate"}};
   for (const auto& [seed, change, what] : scenes) {
     SCOPED_TRACE(what);

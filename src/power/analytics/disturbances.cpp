@@ -38,6 +38,10 @@ std::vector<Cause> switchings_since(const History& history, Instant time) {
   const auto note = [&](BusIndex one, BusIndex other, double mw = no_value) {
     causes.push_back({time, equipment.numbers_of(std::array{one, other}), mw, after.first});
   };
+  // An estimate that lacks some stations can call a branch open, which is then no trip and tells nobody.
+  const auto stays_open = [&](BranchIndex index) {
+    return is_mostly(history.aged(3), index, branch_flag::open);
+  };
   for (BranchIndex index = 0; index < equipment.branch_count(); ++index) {
     const auto differs_in = [&](std::uint8_t flag) {
       return before.has(index, flag) != after.has(index, flag);
@@ -45,7 +49,7 @@ std::vector<Cause> switchings_since(const History& history, Instant time) {
     const grid::Branch& branch = equipment.network.branches[index];
     if (differs_in(branch_flag::moved)) {
       note(branch.from, branch.to);
-    } else if (differs_in(branch_flag::open)) {
+    } else if (differs_in(branch_flag::open) && (before.has(index, branch_flag::open) || stays_open(index))) {
       note(branch.from, branch.to,
            std::abs(before.p_from_pu[index] - after.p_from_pu[index]) * equipment.network.base_mva);
     }
@@ -121,15 +125,36 @@ void DisturbanceDetector::search(const FlowChanges& changes, double least_mw) {
   for (const auto& entry : changed) {
     const BranchIndex index = entry.second;
     const Series flows = read_flows(window.all, index);
-    std::optional<Step> step = find_step(window, flows);
+    std::optional<Step> step = find_change_of_level(window, flows);
     if (!step) step = find_jolt(window, flows);
     if (!step || step->onset->index > window.middle ||
         std::abs(step->size) < std::max<double>(least_pu, unrest_share * std::abs(step->before)) ||
-        known.contains(equipment.name_of(index)))
+        known.contains(equipment.name_of(index)) || is_of_a_swing(window, flows, *step))
       continue;
-    add(step_on(index, changes, *step->onset, std::abs(step->size) * equipment.network.base_mva, least_mw));
+    MeterStep found =
+        step_on(index, changes, *step->onset, std::abs(step->size) * equipment.network.base_mva, least_mw);
+    if (!step->is_sudden()) {
+      found.earliest = step->onset[-1].first;
+      found.time = step->seen->first;
+    }
+    add(std::move(found));
   }
   note_lapses(changes, least_mw);
+}
+
+// The machines swing after any step, and with a few ticks missing, a later half cycle has two levels as well.
+// But the flow has then been at the new level already, since that earlier step.
+bool DisturbanceDetector::is_of_a_swing(const StepWindow& window, const Series& flows,
+                                        const Step& step) const {
+  constexpr Duration swings_for = 2s;
+  const auto is_shortly_before = [&](Instant time) {
+    return time < step.onset->first && time > step.onset->first - swings_for;
+  };
+  const auto is_at_new_level = [&](float flow) { return (flow - step.before) / step.size > 0.5F; };
+  const auto ticks_before = std::min(std::ssize(window.before), step.onset - window.all.data());
+  return std::any_of(flows.begin(), flows.begin() + ticks_before, is_at_new_level) &&
+         (std::ranges::any_of(waiting_, is_shortly_before, &Waiting::began) ||
+          std::ranges::any_of(causes_, is_shortly_before, &Cause::time));
 }
 
 DisturbanceDetector::MeterStep DisturbanceDetector::step_on(BranchIndex index, const FlowChanges& changes,
@@ -141,7 +166,7 @@ DisturbanceDetector::MeterStep DisturbanceDetector::step_on(BranchIndex index, c
                                            static_cast<float>(least_mw / equipment.network.base_mva))
                                 .any_signed;
   return {onset.first,
-          gap_between((&onset)[-1], onset),
+          unseen_since({changes.window().all.data(), &onset + 1}, index),
           equipment.name_of(index),
           equipment.number_of(branch.from),
           equipment.number_of(branch.to),
@@ -236,7 +261,8 @@ void DisturbanceDetector::judge(const History& history, Waiting& waiting) {
   const auto in_pu = [&](double mw) { return static_cast<float>(mw / equipment.network.base_mva); };
   std::erase_if(waiting.steps, [&](const MeterStep& step) {
     const auto is_of_its_time = [&](const Cause& cause) {
-      return abs(cause.time - step.time) < same_instant;
+      return cause.time > step.earliest.value_or(step.time) - same_instant &&
+             cause.time < step.time + same_instant;
     };
     if (std::ranges::none_of(causes_,
                              [&](const Cause& one) { return is_of_its_time(one) && one.noted > judged; }))

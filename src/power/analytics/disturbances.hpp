@@ -58,6 +58,7 @@ class DisturbanceDetector {
 
   static MeterStep step_on(BranchIndex index, const FlowChanges& changes, const Tick& onset, double mw,
                            double least_mw);
+  [[nodiscard]] bool is_of_a_swing(const StepWindow& window, const Series& flows, const Step& step) const;
   void note_lapses(const FlowChanges& changes, double least_mw);
   void follow_lapses(const History& history);
   void add(MeterStep step);

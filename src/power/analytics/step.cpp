@@ -22,7 +22,14 @@ float spread_around(float level, Series values) {
 
 }  // namespace
 
-std::optional<Step> find_step(const StepWindow& window, const Series& series) {
+std::optional<Instant> unseen_since(Ticks ticks, BranchIndex index) {
+  const Ticks before = ticks.first(ticks.size() - 1);
+  const auto read = std::find_if(before.rbegin(), before.rend(),
+                                 [&](const Tick& tick) { return !tick.has(index, branch_flag::unread); });
+  return gap_between(read != before.rend() ? *read : before.back(), ticks.back());
+}
+
+std::optional<Step> find_change_of_level(const StepWindow& window, const Series& series) {
   Series values, early, late;
   std::vector<std::size_t> places;
   for (std::size_t at = 0; at < series.size(); ++at) {
@@ -56,11 +63,12 @@ std::optional<Step> find_step(const StepWindow& window, const Series& series) {
   };
   const auto at = static_cast<std::ptrdiff_t>(change);
   if ((median_from(at) - median_from(at - 3)) / size < 0.7F) return std::nullopt;
-  const Tick* onset = &window.all[places[change - 1] + 1];
-  // Across a longer gap, nothing shows that it was sudden.
-  if (window.all[places[change]].index - (onset - 1)->index > 2 * StepWindow::half_gap_ticks)
-    return std::nullopt;
-  return Step{before, size, onset, &window.all[places[change]]};
+  return Step{before, size, &window.all[places[change - 1] + 1], &window.all[places[change]]};
+}
+
+std::optional<Step> find_step(const StepWindow& window, const Series& series) {
+  const std::optional<Step> step = find_change_of_level(window, series);
+  return step && step->is_sudden() ? step : std::nullopt;
 }
 
 std::optional<Step> find_jolt(const StepWindow& window, const Series& series) {

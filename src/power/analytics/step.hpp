@@ -38,6 +38,11 @@ struct Step {
   float before = 0, size = 0;
   const Tick* onset = nullptr;  // The first that isn't at the old level.
   const Tick* seen = onset;     // The first that is at the new one. Those between have no value.
+
+  // Across a longer gap, nothing shows that.
+  [[nodiscard]] bool is_sudden() const {
+    return seen->index - onset[-1].index <= 2 * StepWindow::half_gap_ticks;
+  }
 };
 
 // The earlier's time, if what the later one first shows can have begun well before it.
@@ -46,7 +51,13 @@ inline std::optional<Instant> gap_between(const Tick& earlier, const Tick& later
                                                                   : std::nullopt;
 }
 
-// `series` is of `window.all`. Nothing for a swing, a ramp or noise.
+// The last tick that has the branch's current, if what the last of these ticks first shows can have begun
+// well before it. The estimates have a branch closed while its meter is unheard.
+std::optional<Instant> unseen_since(Ticks ticks, BranchIndex index);
+
+// `series` is of `window.all`. Nothing for a swing, a ramp or noise. It may have been a ramp within a gap.
+std::optional<Step> find_change_of_level(const StepWindow& window, const Series& series);
+// Only one that is shown to be sudden.
 std::optional<Step> find_step(const StepWindow& window, const Series& series);
 
 // A jump at the window's middle, after which the series may swing, but not back. Nothing for the start of a

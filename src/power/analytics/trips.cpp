@@ -91,15 +91,6 @@ Duration time_heard(const Equipment& equipment, const Tick& tick, BranchIndex in
   return least.value_or(Duration{});
 }
 
-// The estimates have a branch closed while its meter is unheard, and say nothing while they are skipped. So
-// if that went on for a while before the last of these ticks, it may have opened at any time since.
-std::optional<Instant> unseen_since(Ticks ticks, BranchIndex index) {
-  const Ticks before = ticks.first(ticks.size() - 1);
-  const auto read = std::find_if(before.rbegin(), before.rend(),
-                                 [&](const Tick& tick) { return !tick.has(index, branch_flag::unread); });
-  return gap_between(read != before.rend() ? *read : before.back(), ticks.back());
-}
-
 // When the branch's ends seemed to begin sending that much over it, if they did.
 const Tick* onset_of_transfer(const FlowChanges& changes, const grid::Branch& branch, float sent_pu) {
   const Places& places = changes.places();
@@ -349,7 +340,8 @@ void TripDetector::search_undoubted(const FlowChanges& changes, const SwitchingW
                    .evidence = weigh_evidence(witnesses.any_signed, equipment, window.after, ends),
                    .mw = carried * equipment.network.base_mva,
                    .buses = equipment.numbers_of(ends),
-                   .addenda = {.seems_closed = true}},
+                   .addenda = {.seems_closed = true},
+                   .caveats = {.began_earliest = gap_between(onset[-1], *onset)}},
                   "opened, to judge by the flows around it");
     } else if (!opens && known != open_.end() && known->second.event.addenda.seems_closed) {
       Event& event = known->second.event;

@@ -41,6 +41,20 @@ bool has_ends_apart(const Layout& layout, const Solved& solved, BranchIndex bran
          alarm_score * (gap_variance + impedance_squared * meter_variance);
 }
 
+// By closed branches, among the buses nearest to the first.
+bool are_joined_nearby(const Layout& layout, const Selection& selection, BusIndex one, BusIndex other) {
+  constexpr std::size_t buses_max = 64;
+  std::vector buses{one};
+  for (std::size_t next = 0; next < std::min(buses.size(), buses_max); ++next) {
+    for (const grid::BranchEnd& end : layout.topology.ends_at(buses[next])) {
+      if (!selection.closed(end.branch)) continue;
+      if (end.far_bus == other) return true;
+      if (std::ranges::count(buses, end.far_bus) == 0) buses.push_back(end.far_bus);
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool has_another_opened_near(const Layout& layout, const Selection& selection, BusIndex bus,
@@ -320,9 +334,10 @@ bool BranchReader::decide(Bits bits, std::span<const grid::BreakerIndex> silent,
         .ends_differ =
             has_ends_apart(layout_, solved, branch) && !may_have_split(from) && !may_have_split(to),
         .fall = lost_flows.fall_of(branch)};
-    evidence.is_near_another_opening = evidence.fall == Fall::between_live_buses &&
-                                       (has_another_opened_near(layout_, selection, from, branch) ||
-                                        has_another_opened_near(layout_, selection, to, branch));
+    evidence.parts_with_others = evidence.fall == Fall::between_live_buses && !evidence.ends_differ &&
+                                 (has_another_opened_near(layout_, selection, from, branch) ||
+                                  has_another_opened_near(layout_, selection, to, branch)) &&
+                                 !are_joined_nearby(layout_, selection, from, to);
     if (const BranchState verdict = verdict_on(evidence); verdict != evidence.suspected)
       verdicts.emplace_back(branch, verdict);
   });

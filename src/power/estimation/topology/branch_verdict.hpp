@@ -18,7 +18,7 @@ struct BranchEvidence {
   bool had_open_bit = false;  // When its station was last heard.
   bool ends_differ = false;   // By more than a closed branch that carries nothing would let them.
   Fall fall = Fall::unseen;
-  bool is_near_another_opening = false;
+  bool parts_with_others = false;  // Another has opened near it, and no closed branches join its ends.
 };
 
 // The one place that decides which state an estimate gives such a branch. Checks only suspect.
@@ -31,7 +31,7 @@ constexpr BranchState verdict_on(const BranchEvidence& branch) {
   // That is only a guess, which one closed bit outweighs. A fall into the dark takes one at each end.
   const bool has_tripped =
       (branch.fall == Fall::into_the_dark && branch.closed_ends < 2) ||
-      (branch.fall == Fall::between_live_buses && branch.is_near_another_opening && branch.closed_ends == 0);
+      (branch.fall == Fall::between_live_buses && branch.parts_with_others && branch.closed_ends == 0);
   return branch.has_open_bit || (branch.reads_open && (has_tripped || branch.had_open_bit)) ? open : in_doubt;
 }
 
