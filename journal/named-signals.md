@@ -40,3 +40,18 @@ The first edit from a console was saved and had no effect. A new kind of action 
 `bench/archive/trends.py --signals` times a month's trend. Both its runs were on an overloaded machine, where the stores, which summarise at idle priority, hadn't finished after five minutes. So there is no figure. A signal's trend reads two subjects by the path on which one bus took 45 ms.
 
 The cost to a store is not measured either. It decodes each estimate once more and works out all flows, and for an angle the islands. A trend does the same for the ends of its span, where picking buses at the stores would be cheaper.
+
+## Sums that left out a path
+
+The rule is that an injection or interchange is a sum of branches, and is good only while readings show that no power passes them. A seeded property on a ring with a drawn coupler, area and signal failed in three ways, and reading found a fourth.
+
+| What happened | What was given | Now |
+|---|---|---|
+| A coupler between two areas closed | The interchange's limit went on judging the tie lines' sum, as a good input. An injection's limit judged it as contested. | Both have no value, as the signal has, and say that the limit can't be relied on. |
+| A coupler closed, and nobody reported it | The signal kept its status. | It and its limit are `contested` while the coupler's two voltages are within 0.03 pu. |
+| A bus's load or generator got a metered feeder | The injection counted the feeder as a branch, so a load of 400 MW read as 2 MW. | The feeders' buses belong to the injection. |
+| A CGMES export gained a region, which renumbers the areas | The interchange became another area's. | `model stage` refuses a model that has most of the area's buses under another number. |
+
+The second has a price. An open coupler between two bars of one mesh often has less than 0.03 pu across it, and the signal is then contested for good. Going by SCADA's word was rejected, as anyone may have forged that. For the same reason a report of "closed" blinds no limit while the voltages are apart.
+
+An interface is just the branches that its user listed, so it omits nothing. A DC link is a load at each end, and the model doesn't keep which two belong together, so an interchange counts only the AC ties.

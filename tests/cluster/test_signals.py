@@ -11,7 +11,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from browser import Browser
-from harness import Cluster, free_port, wait_for
+from harness import Cluster, free_port, meridian, wait_for
 from http_client import Api, operator_token
 from meridian import Incomplete, Refused, Signals, Site
 from sttp_client import Subscriber
@@ -37,9 +37,9 @@ ENDS = {"North cut": [(2, 4), (3, 5), (6, 5)], "Town": [(5, 3), (5, 4), (5, 6)],
 NAMES = ["West less East", *ENDS]
 
 
-def write_case(file, lines=LINES):
+def write_case(file, lines=LINES, areas=(1, 2)):
     buses = [f"{bus} {3 if bus == 1 else 1} {LOADS_MW.get(bus, 0)} 5 {SHUNT_MW * (bus == 5)} 0 "
-             f"{1 + (bus > 3)} 1 0 230 1 1.1 0.9;" for bus in range(1, 7)]
+             f"{areas[bus > 3]} 1 0 230 1 1.1 0.9;" for bus in range(1, 7)]
     branches = [" ".join(map(str, line)) + " 0 0 0 0 0 1 -360 360;" for line in lines]
     tables = {"bus": buses, "gen": ["1 210 0 900 -900 1.04 100 1 900 0;"], "branch": branches}
     file.write_text("mpc.version = '2';\nmpc.baseMVA = 100;\n" + "".join(
@@ -246,6 +246,13 @@ def test_the_table_reads_back_and_no_model_orphans_it(site):
     assert refused.returncode == 1 and 'the signal "North cut"' in refused.stderr, refused.stderr
 
 
+def test_no_model_gives_an_interchanges_number_to_another_area(site):
+    site.run("model export", folder := site.logs / "renumbered")
+    write_case(folder / "grid.m", areas=(2, 1))
+    refused = site.run("model stage", folder, "renumbered", check=False)
+    assert refused.returncode == 1 and 'area 2 in area 1, and the signal "East"' in refused.stderr
+
+
 def test_an_operators_pair_is_in_every_console_and_signals_are_plotted(site):
     with Browser() as operator, Browser() as viewer:
         operator.open(f"{Api(site).address}#token={operator_token(site)}")
@@ -267,7 +274,7 @@ def test_an_operators_pair_is_in_every_console_and_signals_are_plotted(site):
     assert Api(site).change(action="add_angle", name="X", bus=1, to_bus=2).status == 403
 
 
-def test_summaries_outlast_estimates_and_disks_and_say_what_they_lack(make_cluster, tmp_path):
+def test_summaries_outlast_estimates_disks_and_the_site_and_say_what_they_lack(make_cluster, tmp_path):
     write_case(tmp_path / "case.m")
     cluster = start(make_cluster("--grid", tmp_path / "case.m"))
     set_signals(cluster, TABLE)
@@ -300,6 +307,20 @@ def test_summaries_outlast_estimates_and_disks_and_say_what_they_lack(make_clust
     late = cluster.run("trend", *span, "--signals=Back", check=False)
     assert late.returncode == 3 and "the signal Back lacks values" in late.stderr
     assert list(pd.read_csv(io.StringIO(late.stdout))["missing"]) == [512, 512]
+
+    table = cluster.run("signals").stdout
+    wait_for(lambda: cluster.run("backup", tmp_path / "backup", check=False).returncode == 0, "a backup")
+    cluster.close()
+    shutil.rmtree(cluster.folder)
+    meridian("restore", tmp_path / "backup", cluster.folder)
+    cluster.up()
+    cluster.run("readmit")
+    cluster.simulate()
+    cluster.wait_ready()
+    assert cluster.run("signals").stdout == table
+    assert_trend_of(whole(cluster, "trend", *span, "--signals", ",".join(values)), values)
+    watched = cluster.watch("--signals", "City", "--buses", "all").next(has_values)
+    assert values_in(watched)["City"] == pytest.approx(by_numpy(watched)["Town"], abs=0.005)
 
 
 def test_a_signal_that_spans_cells_is_read_from_the_estimates(make_cluster):
@@ -343,7 +364,12 @@ def test_a_signal_follows_its_mrid_into_a_new_export(make_cluster, tmp_path):
     cluster = start(make_cluster("--grid", tmp_path / "first.zip", "--rate", 10))
     set_signals(cluster, "name,kind,bus,equipment,end\nSouth,interface,,line-s,1\nTown,injection,bar-s,,\n")
     watch = cluster.watch("--signals=all")
-    before = watch.next(has_values)
+
+    def is_loaded(record):
+        """The simulator's loads drift with the time of day, and here now and then to under 50 MW."""
+        return has_values(record) and values_in(record)["South"] > 50
+
+    before = watch.next(is_loaded)
 
     def export_with(name, old, new):
         cluster.run("model export", folder := tmp_path / name)
@@ -355,6 +381,6 @@ def test_a_signal_follows_its_mrid_into_a_new_export(make_cluster, tmp_path):
     assert refused.returncode == 1 and 'the signal "South"' in refused.stderr, refused.stderr
     assert export_with("renamed", "south/bar-s", "south/new").returncode == 0
     cluster.run("model activate", "renamed")
-    after = watch.next(lambda record: record["model"] != before["model"] and has_values(record))
+    after = watch.next(lambda record: record["model"] != before["model"] and is_loaded(record))
     for values in map(values_in, (before, after)):  # The line feeds that town alone, and loses little.
-        assert values["South"] > 50 and values["South"] == pytest.approx(-values["Town"], rel=0.05)
+        assert values["South"] == pytest.approx(-values["Town"], rel=0.05)

@@ -1,14 +1,25 @@
 #include "client/signal_meter.hpp"
 
+#include "grid/equipment/couplers.hpp"
 #include "site/history/signals.hpp"
 
 namespace meridian::client {
 
 using estimation::BusStatus;
 
+namespace {
+
+bool leads_out_of(std::span<const grid::BusIndex> buses, const auto& pair) {
+  const auto [one, other] = pair;
+  return std::ranges::binary_search(buses, one) != std::ranges::binary_search(buses, other);
+}
+
+}  // namespace
+
 std::vector<std::optional<SignalPlan>> plan_signals(std::span<const grid::Signal> signals,
                                                     const grid::Model& model) {
   const grid::Topology topology(model.network);
+  const auto couplers = grid::couplers_of(model.network);
   std::vector<std::optional<SignalPlan>> plans;
   for (const grid::Signal& signal : signals) {
     std::optional<grid::SignalInputs> inputs = inputs_of(signal, model.network, topology);
@@ -23,8 +34,14 @@ std::vector<std::optional<SignalPlan>> plan_signals(std::span<const grid::Signal
     if (signal.kind != grid::SignalKind::interchange) {
       for (const grid::BusIndex bus : plan.buses) plan.cells.insert(model.cells.cell_of_bus(bus));
     }
-    if (signal.kind == grid::SignalKind::angle)
+    if (signal.kind == grid::SignalKind::angle) {
       plan.cells = with_cells_between(model, plan.buses, plan.cells);
+    } else {
+      std::ranges::copy_if(couplers, std::back_inserter(plan.couplers),
+                           [&](const auto& pair) { return leads_out_of(plan.buses, pair); });
+    }
+    for (const auto& [one, other] : plan.couplers)
+      plan.cells.insert({model.cells.cell_of_bus(one), model.cells.cell_of_bus(other)});
     plans.emplace_back(std::move(plan));
   }
   return plans;
@@ -41,10 +58,15 @@ class SignalMeter::Reading {
     if (kind == grid::SignalKind::angle) return angle(plan);
     if (has_other_outlets(plan.buses)) return {};
     SignalValue sum{BusStatus::anchored, 0};
-    if (kind == grid::SignalKind::injection) {
-      const estimation::BusState bus = buses_.at(plan.buses.front());
-      sum = {bus.status, model_.network.buses[plan.buses.front()].shunt_pu.real() *
-                             std::norm(bus.voltage_pu) * model_.network.base_mva};
+    for (const auto& coupler : plan.couplers) {
+      if (!is_shown_open(coupler)) sum.status = BusStatus::contested;
+    }
+    for (std::size_t at = 0; kind == grid::SignalKind::injection && at < plan.buses.size(); ++at) {
+      const estimation::BusState bus = buses_.at(plan.buses[at]);
+      const double conductance_pu = model_.network.buses[plan.buses[at]].shunt_pu.real();
+      if (at > 0 && conductance_pu == 0) continue;  // An idle feeder's bus has no value.
+      sum = {std::max(sum.status, bus.status),
+             sum.value + conductance_pu * std::norm(bus.voltage_pu) * model_.network.base_mva};
     }
     for (const grid::BranchEnd& end : plan.ends) {
       const SignalValue flow = flow_into(end);
@@ -68,6 +90,14 @@ class SignalMeter::Reading {
     return {status, degrees};
   }
 
+  [[nodiscard]] bool is_shown_open(std::pair<grid::BusIndex, grid::BusIndex> coupler) const {
+    const auto voltage_at = [&](grid::BusIndex bus) {
+      const estimation::BusState state = buses_.at(bus);
+      return state.dead ? 0 : state.voltage_pu;
+    };
+    return std::abs(voltage_at(coupler.first) - voltage_at(coupler.second)) >= grid::one_voltage_within_pu;
+  }
+
   // An open branch carries nothing, however little is known of the voltages at its ends.
   SignalValue flow_into(const grid::BranchEnd& end) {
     const std::uint8_t code = flows_.status[end.branch];
@@ -83,10 +113,7 @@ class SignalMeter::Reading {
 
   // Whether switching lets power leave these buses by other ways than the model's branches.
   [[nodiscard]] bool has_other_outlets(std::span<const grid::BusIndex> buses) const {
-    const auto crosses = [&](const auto& pair) {
-      const auto [one, other] = pair;
-      return std::ranges::binary_search(buses, one) != std::ranges::binary_search(buses, other);
-    };
+    const auto crosses = [&](const auto& pair) { return leads_out_of(buses, pair); };
     const auto& sections = estimate_.switched.sections;
     const auto has_crossed = [&](const wire::MovedEnd& moved) {
       if (static_cast<std::size_t>(moved.branch) >= model_.network.branches.size()) return false;

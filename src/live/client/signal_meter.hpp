@@ -17,6 +17,8 @@ struct SignalValue {
 struct SignalPlan : grid::SignalInputs {
   std::set<CellId> cells;   // It goes by these alone, whichever others an estimate has.
   grid::BusIndex home = 0;  // A bus of one of them.
+  std::vector<std::pair<grid::BusIndex, grid::BusIndex>>
+      couplers;  // Those by which power could pass its ends.
 };
 
 // One for each signal; nothing if the model lacks its equipment.

@@ -78,6 +78,8 @@ class AlarmRows {
     if (delay_s < 0 || delay_s > 86'400) table.fail_cell(delay_, "from 0 to 86400");
     limit.delay = from_seconds(delay_s);
     if (table.has(severity_)) limit.severity = severity();
+    if (is_of_signal() && signal() != nullptr && signal()->kind == grid::SignalKind::interchange)
+      limit.area = signal()->area;
     if (limit.name.size() > grid::name_bytes_max)
       table.fail("a name may have {} bytes", grid::name_bytes_max);
     if (!limit.name.empty()) return limit;
@@ -160,7 +162,8 @@ class AlarmRows {
     const auto number_at = [&](std::size_t at) { return network_->buses[inputs->buses[at]].number; };
     if (named->kind == grid::SignalKind::angle) return {{number_at(0), number_at(1)}};
     std::vector<Term> terms;
-    if (named->kind == grid::SignalKind::injection) terms.push_back({number_at(0), number_at(0)});
+    for (std::size_t at = 0; named->kind == grid::SignalKind::injection && at < inputs->buses.size(); ++at)
+      terms.push_back({number_at(at), number_at(at)});
     for (const grid::BranchEnd& end : inputs->ends) terms.push_back(term_of(*network_, end.branch, end.end));
     return terms;
   }

@@ -16,7 +16,9 @@ enum class Quantity : std::uint8_t { voltage, angle, flow, frequency, rocof };
 std::string_view to_string(Quantity quantity);
 std::string_view unit_of(Quantity quantity);
 
-using Term = grid::NumberedPlace;  // Among flows, one from a bus to itself stands for its shunt.
+// Among flows, one from a bus to itself stands for its shunt. The sum is then all the power that leaves such
+// buses.
+using Term = grid::NumberedPlace;
 
 struct Limit {
   std::string name;  // No two limits share one.
@@ -27,7 +29,8 @@ struct Limit {
   Duration delay{};     // How long it must stay outside, and then inside.
   Severity severity = Severity::warning;
   bool is_default = false;  // A default for voltage widens for a bus that the case has near it or beyond.
-  MERIDIAN_FIELDS(name, quantity, terms, low, high, deadband, delay, severity, is_default)
+  std::optional<std::int32_t> area;  // If its terms stand for all the power that leaves that one.
+  MERIDIAN_FIELDS(name, quantity, terms, low, high, deadband, delay, severity, is_default, area)
 
   bool operator==(const Limit&) const = default;
 };

@@ -78,7 +78,7 @@ struct Detectors::Parts {
 
   void watch_islands_and_limits(Bulletin& bulletin) {
     islands.on_tick(history, bulletin);
-    Gauges gauges(history, islands);
+    Gauges gauges(history, islands, word);
     for (auto& [name, limit] : limits) limit.on_tick(gauges, bulletin);
   }
 

@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "estimation/finding_names.hpp"
+#include "grid/equipment/couplers.hpp"
 #include "grid/equipment/feeders.hpp"
 
 namespace meridian::analytics {
@@ -43,11 +44,7 @@ Equipment::Equipment(grid::ModelPtr whole, double model_error)
     capacity_pu[generator.bus] += std::max({generator.power_max_pu, generator.power_pu.real(), 0.0});
     has_generator[generator.bus] = true;
   }
-  if (!network.equipment) return;
-  for (const grid::Switch& one : network.equipment->switches) {
-    const BusIndex from = network.equipment->nodes[one.from].bus, to = network.equipment->nodes[one.to].bus;
-    if (from != to && std::min(from, to) >= 0) couplers.emplace_back(from, to);
-  }
+  couplers = grid::couplers_of(network);
 }
 
 bool Equipment::reads_as(const Equipment& other) const {

@@ -36,21 +36,23 @@ std::vector<std::int32_t> islands_without(const History& history, std::uint8_t f
       [&](Wiring::Tie tie) { return (flags & branch_flag::unread) == 0 && tie != Wiring::Tie::apart; });
 }
 
-// Whether power may leave the bus by other ways than the model's branches.
-bool may_have_other_outlets(const History& history, BusIndex bus) {
+// How good a sum of the model's branches is for all the power that leaves some buses. Only its ends' voltages
+// can show a coupler open, whatever SCADA says.
+Input outflow_input(const History& history, const SwitchingWord& word, const auto& is_inside) {
   const Equipment& equipment = history.equipment();
   const Wiring wiring(history);
   const auto may_join = [&](const auto& coupler) {
-    return (coupler.first == bus || coupler.second == bus) &&
+    return is_inside(coupler.first) != is_inside(coupler.second) &&
            wiring.tie_between(coupler.first, coupler.second) != Wiring::Tie::apart;
   };
   const auto has_crossed = [&](const wire::MovedEnd& moved) {
     const Wiring::Node node = wiring.ends_of(moved.branch)[moved.end == grid::End::from ? 0 : 1];
-    return (bus_at(equipment.network.branches[moved.branch], moved.end) == bus) !=
-           (wiring.bus_of(node) == bus);
+    return is_inside(bus_at(equipment.network.branches[moved.branch], moved.end)) !=
+           is_inside(wiring.bus_of(node));
   };
-  return std::ranges::any_of(equipment.couplers, may_join) ||
-         std::ranges::any_of(history.newest().moved_ends, has_crossed);
+  if (std::ranges::any_of(history.newest().moved_ends, has_crossed)) return Input::dark;
+  if (std::ranges::none_of(equipment.couplers, may_join)) return Input::good;
+  return word.joins_another_to(is_inside) ? Input::dark : Input::contested;
 }
 
 }  // namespace
@@ -107,6 +109,7 @@ Gauge Gauges::angle_between(BusIndex bus, BusIndex far) {
 Gauge Gauges::of(const Limit& limit) {
   const Equipment& equipment = history_.equipment();
   Gauge sum{0, 0};
+  std::vector<BusIndex> enclosed;
   for (const Term& term : limit.terms) {
     const BusIndex bus = equipment.topology.find_bus(term.bus),
                    far = equipment.topology.find_bus(term.to_bus);
@@ -115,10 +118,10 @@ Gauge Gauges::of(const Limit& limit) {
     if (far < 0) return {};
     if (limit.quantity == Quantity::angle) return angle_between(bus, far);
     if (far == bus) {
-      const Tick& now = history_.latest_at(bus);
-      sum.value += equipment.network.buses[bus].shunt_pu.real() * now.vm_pu[bus] * now.vm_pu[bus] *
-                   equipment.network.base_mva;
-      sum.is_contested |= may_have_other_outlets(history_, bus);
+      enclosed.push_back(bus);
+      const float vm_pu = history_.latest_at(bus).vm_pu[bus];
+      if (const double conductance_pu = equipment.network.buses[bus].shunt_pu.real(); conductance_pu != 0)
+        sum.value += conductance_pu * vm_pu * vm_pu * equipment.network.base_mva;
       continue;
     }
     const std::optional<grid::BranchEnd> end = equipment.topology.find_end(bus, far, term.circuit);
@@ -129,7 +132,13 @@ Gauge Gauges::of(const Limit& limit) {
     sum.value += now.p_pu(*end) * equipment.network.base_mva;
     sum.forgeable += now.forgeable_pu(end->branch) * equipment.network.base_mva;
   }
-  return sum;
+  if (enclosed.empty() && !limit.area) return sum;
+  const Input input = outflow_input(history_, word_, [&](BusIndex bus) {
+    return limit.area ? equipment.network.buses[bus].area == limit.area
+                      : std::ranges::count(enclosed, bus) > 0;
+  });
+  sum.is_contested |= input == Input::contested;
+  return input == Input::dark ? Gauge{} : sum;
 }
 
 }  // namespace meridian::analytics

@@ -4,6 +4,7 @@
 
 #include "analytics/alarm_table.hpp"
 #include "analytics/islands.hpp"
+#include "analytics/switching_word.hpp"
 
 namespace meridian::analytics {
 
@@ -22,7 +23,8 @@ struct Gauge {
 // Of the newest tick.
 class Gauges {
  public:
-  Gauges(const History& history, const IslandDetector& islands) : history_(history), islands_(islands) {}
+  Gauges(const History& history, const IslandDetector& islands, const SwitchingWord& word)
+      : history_(history), islands_(islands), word_(word) {}
 
   [[nodiscard]] const History& history() const { return history_; }
   // A voltage, a frequency or its rate of change.
@@ -36,6 +38,7 @@ class Gauges {
 
   const History& history_;
   const IslandDetector& islands_;
+  const SwitchingWord& word_;
   // Each bus's island, once an angle needs it: by the branches that may be closed, those that aren't doubted
   // either, and those whose current is read too.
   std::vector<std::int32_t> by_possible_, by_closed_, by_read_;

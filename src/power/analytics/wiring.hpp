@@ -2,10 +2,11 @@
 
 #include "analytics/history.hpp"
 #include "grid/disjoint_sets.hpp"
+#include "grid/equipment/couplers.hpp"
 
 namespace meridian::analytics {
 
-constexpr float one_voltage_within_pu = 0.03F;  // Two meters within the standard, and their transformers.
+using grid::one_voltage_within_pu;
 
 // How the newest tick has the grid wired. Its nodes are the model's buses, and then the tick's sections.
 class Wiring {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "grid/captions.hpp"
+#include "grid/equipment/feeders.hpp"
 #include "grid/table_names.hpp"
 #include "tables/csv_writer.hpp"
 #include "tables/text.hpp"
@@ -112,6 +113,13 @@ std::optional<SignalInputs> inputs_of(const Signal& signal, const Network& netwo
     inputs.ends.push_back(*end);
   }
   if (signal.kind == SignalKind::angle) return inputs;
+  if (signal.kind == SignalKind::injection) {
+    for (const BranchEnd& end : topology.ends_at(inputs.buses.front())) {
+      if (end.end == End::from && is_feeder(network.branches[end.branch]))
+        inputs.buses.push_back(end.far_bus);
+    }
+    std::ranges::sort(inputs.buses);
+  }
   for (BusIndex bus = 0; signal.kind == SignalKind::interchange && bus < std::ssize(network.buses); ++bus) {
     if (network.buses[bus].area == signal.area) inputs.buses.push_back(bus);
   }
@@ -122,6 +130,18 @@ std::optional<SignalInputs> inputs_of(const Signal& signal, const Network& netwo
   }
   if (signal.kind == SignalKind::interchange && inputs.ends.empty()) return std::nullopt;
   return inputs;
+}
+
+std::optional<std::int32_t> renumbered_area(std::int32_t area, const Network& network, const Network& next) {
+  const Topology topology(next);
+  std::map<std::int32_t, int> counts{{area, 0}};
+  for (const Bus& bus : network.buses) {
+    if (const BusIndex row = topology.find_bus(bus.number); bus.area == area && row >= 0)
+      ++counts[next.buses[row].area];
+  }
+  const auto [most_in, count] =
+      *std::ranges::max_element(counts, {}, [](auto entry) { return entry.second; });
+  return count > counts[area] ? std::optional(most_in) : std::nullopt;
 }
 
 std::vector<Signal> read_signals(std::string_view text, const std::string& name, const Network& network) {

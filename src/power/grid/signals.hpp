@@ -32,7 +32,8 @@ void check_signal(const Signal& signal);  // Throws Error for a name or a shape 
 
 // What a signal comes to in one network.
 struct SignalInputs {
-  // An angle's two, or all those that an injection or interchange sums the outflow of, increasing.
+  // An angle's two, or all those that an injection or interchange sums the outflow of, increasing. An
+  // injection has its own, and then those of its metered feeders.
   std::vector<BusIndex> buses;
   std::vector<BranchEnd> ends;  // The power into these is summed.
 };
@@ -40,6 +41,10 @@ struct SignalInputs {
 // Nothing if the network lacks any of its equipment, or has no tie line for its area. An mRID decides
 // wherever both have them, as a line may take over the circuit of one that is gone.
 std::optional<SignalInputs> inputs_of(const Signal& signal, const Network& network, const Topology& topology);
+
+// The other area that has most of this one's buses in the next network, if there is one. A CGMES export's
+// areas are numbered in the order of their mRIDs, so one more region can renumber the rest.
+std::optional<std::int32_t> renumbered_area(std::int32_t area, const Network& network, const Network& next);
 
 // Throws Error, naming the line and cause. `name` stands for the file.
 std::vector<Signal> read_signals(std::string_view text, const std::string& name, const Network& network);

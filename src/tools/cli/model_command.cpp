@@ -117,8 +117,17 @@ std::optional<std::string> note_on_orphans(const site::Site& site, const grid::M
 
 // The same for signals.
 std::optional<std::string> note_on_orphaned_signals(const site::Site& site, const grid::Model& model) {
+  const std::vector<grid::Signal> signals = site::signals_of(site);
+  if (signals.empty()) return std::nullopt;
+  for (const grid::Signal& signal : signals) {
+    if (signal.kind != grid::SignalKind::interchange) continue;
+    if (const auto area =
+            grid::renumbered_area(signal.area, operations::active_model(site)->network, model.network))
+      return fmt::format(
+          "that model has most buses of area {} in area {}, and the signal {} goes by the number",
+          signal.area, *area, tables::excerpt(signal.name));
+  }
   std::set<std::string> orphans = site::orphaned_signals(site, model.network);
-  if (orphans.empty()) return std::nullopt;
   for (const std::string& name : site::orphaned_signals(site, operations::active_model(site)->network))
     orphans.erase(name);
   if (orphans.empty()) return std::nullopt;
