@@ -129,6 +129,7 @@ Each entry is about one design decision. It gives the problem, the options that 
 - [Named signals, and where their history is made](named-signals.md)
 - [An hour of the archive into pandas](data-frames.md)
 - [The console and the HTTP port](console.md)
+- [When a line of JSON is judged late](late-lines.md)
 - [Plots and substations in the console](console-plots.md)
 - [Scan states and solved cases](scan-states.md)
 

@@ -125,14 +125,14 @@ Seeds 40,000 to 48,999 had eight wrong remedies among four errors. We had taken 
 |---|---|---|---|
 | Nothing, as before | 8 | 2,281 | 1,565 |
 | Branches | 5 | 2,252 | 1,494 |
-| **Branches and zero injections** | 1 | 2,040 | 1,400 |
+| Branches and zero injections | 1 | 2,040 | 1,400 |
 | The same, with no margin for a tie | 1 | 2,085 | 1,434 |
 | Those and other currents' ratios | 1 | 1,737 | 991 |
 
-In every row, other currents do count against one ratio on several channels. Against a lone CT they don't: its far CT and its line's impedance, both off by just that ratio, always fit.
+In all but the first row, other currents do count against one ratio on several channels. Seeds 60,000 to 68,999 then had six wrong remedies. Two were a slight ratio where the true causes were another CT's and an impedance. So other currents now count against a ratio of under 1.5 too, as slight errors are common enough to meet so. With that, seeds 70,000 to 78,999 had two wrong remedies. Of their ratios of 5 or 0.2, 2,032 of 2,901 were mended, and of the slight ones 915 of 2,790.
 
 ## What is left
 
-Seed 47,943 has two stations that are both turned by 30°, and the sound voltage between them gets the remedy. Any single mistake has the readings of enough others together, so the fewest causes are still named.
+A turn is not tried against pairs. Seed 47,943 has two stations that are both turned by 30°, and the sound voltage between them gets the remedy. Seeds 65,784, 67,180 and 67,228 also have a wrong turn, beside an error in the model. Any single mistake has the readings of enough others together, so the fewest causes are still named.
 
 Nor can one operating point tell a tap far outside its range from two ratios behind it. There the usual mistake is named.

@@ -38,7 +38,7 @@ Seeds 10,000 to 12,999, with 14 changes each, had nine grids with an event that 
 
 | Seeds | What had happened | Now |
 |---|---|---|
-| 11,294 | A voltage's alarm accounted for a step of 266 MW, of which it says nothing. | Only a limit on a flow or an angle does. |
+| 11,294 | A voltage's alarm accounted for a step of 266 MW, of which it says nothing. | It accounts only for what its buses' loads shed as they follow the voltage. |
 | 11,797 | One thin estimate called the line open. That accounted for the step, and was too short to be told as a trip. | An opening counts only if it holds in most of the last ticks. |
 | 12,794 | The only meter was unheard for 0.6 s, so nothing showed that the step was sudden. | A change between two steady levels is a disturbance, with `time_earliest`. A loss still has to be sudden. |
 | 11,528 and 11,604 | The event was dated by the first tick that showed it, with no `time_earliest`. | A disturbance goes back to the last tick with its meter, and a trip by the flows to the tick before the gap. |
@@ -52,3 +52,12 @@ The drawn changes now also assert that no estimate calls a closed line open. See
 | Drop that guess | No line was falsely open, but one of an island's 56 stayed in doubt for its first frames. |
 | Drop it where the lost flow had kept the ends visibly apart | Five of the six false cases stayed. Their flows were small, or swinging. |
 | **Keep it only where no closed branches join the two ends** | Both tests pass. An island's border is a cut, and a line that has only ebbed is still in its mesh. |
+
+## What is left
+
+Seeds 20,000 to 21,499 had no part in those changes. None of their grids had a late or untold step, or a line that was falsely called open. But five had a false name. We ran four of them on the code from before these changes, with the same result.
+
+- In seeds 20,743 and 21,308, a stiff plant answers a trip, and noise turns its bus by just over the 0.05° that shows a loss. We tried asking for three times the turn's own noise as well. True losses on the test's ring then lost their names, so that was withdrawn.
+- In seed 20,283, an unmetered line trips beside a dark bus. It is told as a loss there "or else an unseen branch", and the event's buses lack one of the line's ends.
+- In seed 20,036, an unmetered line that had tripped with no name is closed again, and that is told as a lost load.
+- In seed 20,422, a plant is lost and goes dark, and an unmetered line near it is told as tripped.

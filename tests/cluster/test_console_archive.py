@@ -106,7 +106,8 @@ def test_signals_and_buses_are_overlaid_zoomed_to_one_frame_and_downloaded(site,
 
 
 def test_any_span_has_several_times_on_its_axis_and_a_scroll_is_one_step_back(site, browser):
-    start = datetime.now(UTC).replace(microsecond=0) - timedelta(minutes=1)
+    start = datetime.fromisoformat(Api(site).whole_estimate()["time"]).replace(microsecond=0)
+    wait_for(lambda: datetime.now(UTC) > start + timedelta(seconds=18), "the spans to pass")
     signal = "{station}/{channel}".format(**read_rows(site.folder / "channels.csv")[0])
     for seconds in range(9, 16):
         span = [start, start + timedelta(seconds=seconds)]

@@ -276,6 +276,8 @@ TEST(PlantedErrors, NoRemedyIsProposedWhereTwoOtherMistakesFitToo) {
       {48540, "two impedances, against a ratio"},
       {48695, "a rotation and a second mistake, against a rotation with a ratio"},
       {48915, "the same, and two impedances against a ratio"},
+      {60177, "an impedance and the far CT's slight ratio, against a slight ratio"},
+      {68475, "the same, with that CT further off"},
       {42359, "a ratio and an impedance, against that ratio on two currents"}};
   for (const auto& [seed, what] : seeds) EXPECT_EQ(judge_planted(seed, 1, 4).second, 0) << what;
 }

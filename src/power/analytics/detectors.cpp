@@ -51,7 +51,16 @@ struct Detectors::Parts {
   }
 
   // That it can have made a bus take or give. A branch that is only doubted may stand for another near it.
+  // A voltage's alarm says nothing of the flows, but for what loads shed as they follow its square.
   [[nodiscard]] double most_mw_of(const Event& event) const {
+    if (event.kind == Kind::limit && limits.at(event.limit).limit().quantity == Quantity::voltage) {
+      double load_pu = 0;
+      for (const BusNumber number : event.buses) {
+        if (const BusIndex bus = equipment->topology.find_bus(number); bus >= 0)
+          load_pu = std::max(load_pu, std::abs(equipment->network.buses[bus].load_pu.real()));
+      }
+      return load_pu * std::abs(1 - event.value * event.value) * equipment->network.base_mva;
+    }
     const std::optional<grid::BranchEnd> end =
         event.kind == Kind::line_trip ? equipment->find_end(*event.bus, event.branch) : std::nullopt;
     if (event.kind == Kind::limit || (end && history.newest().has(end->branch, branch_flag::doubted)))

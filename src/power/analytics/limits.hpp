@@ -18,9 +18,9 @@ class LimitWatch {
   void on_tick(Gauges& gauges, Bulletin& bulletin);
   void end_all(Instant now, Bulletin& bulletin);  // The limit is gone from the table.
   void reopen(const Event& event);                // In the order in which they began.
-  // Whether its alarm tells of a step of the flows. That of a voltage or a frequency says nothing of them.
+  // Whether its value can step with the flows, so that its alarm tells of their step.
   [[nodiscard]] bool follows_steps() const {
-    return limit_.quantity == Quantity::flow || limit_.quantity == Quantity::angle;
+    return limit_.quantity != Quantity::frequency && limit_.quantity != Quantity::rocof;
   }
   [[nodiscard]] bool has_delay_running_from(Instant time) const;
   // A new watch would do just as this one does.

@@ -297,6 +297,11 @@ std::vector<Explanation> find_rival_pairs(const Misfit& misfit, const Explanatio
     if (Misfit::Response response = misfit.respond_to(changes); response.shows())
       causes.emplace_back(std::move(cause), std::move(response));
   };
+  // A lone CT's ratio has the rival that another CT and an impedance are both off by just that ratio. Only
+  // slight errors are common enough to meet so.
+  constexpr double slight_ratio_max = 1.5;
+  const bool tries_other_currents =
+      ratio.channels.size() > 1 || std::abs(std::log(std::abs(ratio.factor))) < std::log(slight_ratio_max);
   std::set<BranchIndex> branches;
   for (const BusIndex index : near) {
     for (const grid::BranchEnd& end : layout.topology.ends_at(index)) branches.insert(end.branch);
@@ -306,9 +311,8 @@ std::vector<Explanation> find_rival_pairs(const Misfit& misfit, const Explanatio
   for (const BranchIndex index : branches) {
     if (!misfit.is_closed(index) || misfit.doubted_branches[index] != 0) continue;
     add({branch, {}, index}, BranchErrors(misfit, index).series_changes());
-    // A lone CT's ratio always has the rival that its far CT and its branch are both off by just that ratio.
     for (const ChannelIndex channel : layout.currents_on[index]) {
-      if (ratio.channels.size() > 1 && std::ranges::count(ratio.channels, channel) == 0)
+      if (tries_other_currents && std::ranges::count(ratio.channels, channel) == 0)
         add({factor, {channel}}, std::array{RowChange{channel, misfit.values_pu[channel]}});
     }
   }
