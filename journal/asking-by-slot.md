@@ -42,6 +42,12 @@ On the 92 machines, one run of the storm each, with a machine of each role kille
 
 [The remaining skips](continental.md#with-requests-by-the-slot) had another cause.
 
+## What it costs a takeover
+
+`world_failover 3 20` skips nothing under any of its 26 faults, before or after. The program after also has other changes of the same days. In one zone, the worst age after a killed estimator is 56 ms where it was 57, and after two destroyed 111 where it was 108. A frozen one costs less: 56 against 87.
+
+Some cases are worse. With zones 8 ms apart, the worst age after a frozen estimator rose from 81 to 99 ms, and after a pausing one from 87 to 130. Two slow estimators delay about twice as many timestamps: 115 to 130, against 51 to 68. Three seeds can't separate that from chance, but a stand-in now asks for each slot where it used to keep the turn.
+
 ## What failed
 
 - We blamed stand-ins first, and made their requests dearer. That gained nothing by itself. A count of late requests by place showed that about nine in ten came from proposers and twins that had just been promoted.
