@@ -20,6 +20,8 @@ struct SenderTest : ::testing::Test, Links {
   void send(NodeId concentrator, ByteView message) override {
     if (kind_of(message) == wire::LinkProbe::kind) probed.insert(concentrator);
     if (kind_of(message) == wire::LinkWish::kind) last_wish = decode<wire::LinkWish>(message).frames;
+    if (kind_of(message) == wire::LinkWish::kind && last_wish == wire::link_wish_to_stand_by)
+      called.insert(concentrator);
     if (kind_of(message) == wire::LinkConfiguration::kind) ++configurations[concentrator];
     if (kind_of(message) != wire::LinkFrame::kind) return;
     const auto frame = decode<wire::LinkFrame>(message);
@@ -43,6 +45,7 @@ struct SenderTest : ::testing::Test, Links {
         (withholding.contains(concentrator) ? receipt.held : receipt.saved) = all;
         if (refusing.contains(concentrator)) std::swap(receipt.saved, receipt.refused);
         sender.on_message(now, concentrator, encode(receipt));
+        if (called.erase(concentrator) > 0) sender.on_message(now, concentrator, encode(wire::LinkStandby{}));
         if (probed.erase(concentrator) > 0) sender.on_message(now, concentrator, encode(wire::LinkProbe{}));
       }
       if (measuring) sender.submit(now, static_cast<Slot>(spool.end()), Bytes(20), {});
@@ -53,7 +56,7 @@ struct SenderTest : ::testing::Test, Links {
 
   Instant now = noon;
   std::uint16_t credit = 10;
-  std::set<NodeId> dialled, connected, withholding, outdated, silent, probed, refusing;
+  std::set<NodeId> dialled, connected, withholding, outdated, silent, probed, refusing, called;
   bool machines_are_gone = false;
   std::uint16_t last_wish = 0;
   std::map<NodeId, int> configurations;
@@ -94,6 +97,18 @@ TEST_F(SenderTest, DialsNoSpareWhileItsConcentratorsRecoverOneAfterTheOther) {
   EXPECT_EQ(connected, (std::set<NodeId>{1, 2}));
   run(3500ms);
   EXPECT_EQ(sender.live_paths(), (std::vector<NodeId>{1, 3}));
+}
+
+// A routine check of the spare can cross the roll call, and then one answer comes after the move.
+TEST_F(SenderTest, ALateAnswerDoesNotPutTheSpareBackToRest) {
+  sender.set_route(now, {{1, 2, 3}, 2, 1, {{0, 0}, {1, 1}, {2, 2}}});
+  run(3s);
+  silent = {1, 2};
+  run(400ms);
+  ASSERT_EQ(std::ranges::count(sender.live_paths(), 3), 1);
+  sender.on_message(now, 3, encode(wire::LinkStandby{}));
+  run(Sender::tick_interval);
+  EXPECT_TRUE(received[3].contains(spool.end() - 1));
 }
 
 TEST_F(SenderTest, AFullSpoolDropsItsOldestAndSaysSo) {

@@ -190,7 +190,8 @@ void Paths::on_echo(Instant now, Path& path) {
 }
 
 void Paths::on_standby(Instant now, Path& path, wire::ConcentratorState state) {
-  if (path.phase == Phase::greeting) return;  // It answers a call from before the hello.
+  // It answers a call from before the hello.
+  if (path.phase != Phase::standing_by && !path.asked_to_stand_by) return;
   if (path.phase == Phase::open) {
     const bool outdated = path.outdated;
     forget_connection(path);

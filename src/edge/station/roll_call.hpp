@@ -30,8 +30,9 @@ class RollCall {
 
   void note_spares_answer(Duration now) {
     const std::optional<Duration> called_at = std::exchange(called_at_, {});
-    if (called_at && now - *called_at <= answer_time_max)
-      expect(last_ == Step::call_all ? Step::call_the_spare : Step::move, now + head_start);
+    if (!called_at || now - *called_at > answer_time_max) return;
+    last_ == Step::call_all ? expect(Step::call_the_spare, now + between_calls)
+                            : expect(Step::move, now + head_start);
   }
 
   [[nodiscard]] bool is_due(Duration now) const { return now >= due_; }
@@ -45,11 +46,14 @@ class RollCall {
   }
 
  private:
-  static constexpr Duration quiet_least = 105ms;  // Two receipts are overdue.
+  static constexpr Duration quiet_least = 75ms;  // A receipt is overdue by half of their interval.
   static constexpr Duration quiet_max = 400ms;
   static constexpr Duration gap_remembered = 2s;
   static constexpr Duration answer_time_max = 250ms;
-  static constexpr Duration head_start = 10ms;  // For the others, after each of its answers.
+  static constexpr Duration head_start = 10ms;  // For the others, after its last answer.
+  // Too long for both answers to slip through before the same stall. Steps are taken only as frames leave, so
+  // a longer wait often costs a whole timestamp.
+  static constexpr Duration between_calls = 3ms;
   static constexpr Duration call_interval = 1s;
 
   void expect(Step step, Duration due) {
