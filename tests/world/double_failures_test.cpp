@@ -165,5 +165,17 @@ TEST(DoubleFailures, ThreeDisksStall) {
   EXPECT_EQ(site.run(8s, {}).in_all(), 0);
 }
 
+TEST(DoubleFailures, WhenAllDisksStallEachSkipSaysSo) {
+  FiveMachines site(1);
+  const Slot from = site.cluster.present();
+  for (SimulatedHost* host : site.cluster.nodes()) host->disk().sync_time = 100s;
+  EXPECT_GT(site.run(22s, {}).skipped, 0);
+  const auto& records = site.cluster.watcher(0).first_records;
+  for (auto record = records.lower_bound(from); record != records.end(); ++record) {
+    if (!record->second.skip_reason) continue;
+    ASSERT_EQ(record->second.skip_reason, "the estimators' disks have stalled");
+  }
+}
+
 }  // namespace
 }  // namespace meridian::world

@@ -155,6 +155,12 @@ class Learner::Impl {
   [[nodiscard]] bool majority_reachable() const {
     return std::ranges::count_if(replicas_, [&](const Replica& one) { return is_voting(one); }) >= majority;
   }
+  [[nodiscard]] bool lacks_only_disks() const {
+    const auto would_vote = [&](const Replica& one) {
+      return (one.voting || one.awaits_disks) && is_heard(one);
+    };
+    return std::ranges::count_if(replicas_, would_vote) >= majority;
+  }
   [[nodiscard]] bool most_are_strained() const {
     const auto is_strained = [&](const Replica& one) {
       return one.strained && watch_.since(one.heard_at) <= strained_silence_max;
@@ -167,6 +173,7 @@ class Learner::Impl {
   struct Replica {
     Duration heard_at{};
     bool voting = false;
+    bool awaits_disks = false;  // It hears a majority, and yet its horizon has run out.
     bool strained = false;
     wire::Shed wish;
     Slot horizon = 0;
@@ -184,9 +191,10 @@ class Learner::Impl {
     Duration ask_at{};
   };
 
-  [[nodiscard]] bool is_voting(const Replica& replica) const {
-    return replica.voting && watch_.since(replica.heard_at) <= silence_max + 2 * heartbeat_interval;
+  [[nodiscard]] bool is_heard(const Replica& replica) const {
+    return watch_.since(replica.heard_at) <= silence_max + 2 * heartbeat_interval;
   }
+  [[nodiscard]] bool is_voting(const Replica& replica) const { return replica.voting && is_heard(replica); }
 
   // While most replicas are strained, a value is most likely in a queue, to which a fetch would only add.
   [[nodiscard]] Duration wait_for_value(Duration usual) const {
@@ -206,6 +214,10 @@ class Learner::Impl {
     replica.heard_at = watch_.steady();
     replica.voting = heartbeat.health.voting;
     replica.horizon = heartbeat.health.horizon;
+    const auto others_heard =
+        std::ranges::count_if(heartbeat.echoes, [](Duration echo) { return echo != 0us; });
+    replica.awaits_disks = replica.horizon != 0 && rate_.at_or_before(heartbeat.clock) >= replica.horizon &&
+                           others_heard >= majority - 1;
     replica.strained = heartbeat.health.strained != 0;
     replica.wish = heartbeat.health.wish();
     follow_wishes();
@@ -403,6 +415,7 @@ void Learner::on_message(Instant now, node::Peer from, ByteView message) {
 }
 void Learner::want_corrections(Instant now, bool wanted) { impl_->want_corrections(now, wanted); }
 bool Learner::most_are_strained() const { return impl_->most_are_strained(); }
+bool Learner::lacks_only_disks() const { return impl_->lacks_only_disks(); }
 const GivenUp& Learner::given_up() const { return impl_->given_up(); }
 bool Learner::majority_reachable(Instant /*now*/) const { return impl_->majority_reachable(); }
 

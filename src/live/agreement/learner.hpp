@@ -45,6 +45,8 @@ class Learner {
 
   // Whether, as far as can be heard from here, three estimators are up and able to vote.
   [[nodiscard]] bool majority_reachable(Instant now) const;
+  // Where none is: a majority is heard, and would vote if disks had synced its horizons.
+  [[nodiscard]] bool lacks_only_disks() const;
   // Three say that they have no time to spare.
   [[nodiscard]] bool most_are_strained() const;
   // No estimate of these is to be waited for.

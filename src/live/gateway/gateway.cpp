@@ -508,7 +508,7 @@ class Gateway final : public node::Node {
     const std::uint64_t correction_before = sequence.next_correction();
     const std::uint64_t released_before = sequence.corrections_released();
     if (const agreement::Learner* learner = cell.source.learner())
-      sequence.set_load(learner->given_up(), learner->most_are_strained());
+      sequence.set_load(learner->given_up(), learner->most_are_strained(), learner->lacks_only_disks());
     host_.wake_by(sequence.advance(now, cell.source.majority_reachable(now)));
     corrections_ += sequence.corrections_released() - released_before;
     for (Slot slot = std::max(slot_before, sequence.oldest_slot()); slot < sequence.next_slot(); ++slot) {

@@ -68,8 +68,10 @@ Instant Sequencer::advance(Instant now, bool majority_reachable) {
       release_first(now, std::move(record));
     } else if (given_up_.includes(next_slot_) || (majority_reachable && most_are_strained_)) {
       release_first(now, {nullptr, overloaded});
+    } else if (majority_reachable) {
+      release_first(now, {nullptr, "no estimate was decided in time"});
     } else {
-      release_first(now, {nullptr, majority_reachable ? "no estimate was decided in time" : no_majority});
+      release_first(now, {nullptr, lacks_only_disks_ ? disks_stalled : no_majority});
     }
   }
   release_corrections(now);

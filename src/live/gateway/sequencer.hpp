@@ -11,6 +11,11 @@ namespace meridian::gateway {
 
 inline constexpr const char* unreadable = "this gateway can't read the estimate";
 inline constexpr const char* no_majority = "no majority of estimators reachable";
+inline constexpr const char* disks_stalled = "the estimators' disks have stalled";
+// The gateway can't tell whether estimators that it doesn't hear have decided the slot.
+inline bool tells_of_no_majority(std::string_view reason) {
+  return reason == no_majority || reason == disks_stalled;
+}
 using client::narrow_link;
 using client::overloaded;
 using client::too_slow;
@@ -60,7 +65,8 @@ class Sequencer {
   void add_loss(Slot slot, std::uint32_t version);
   // For a first version that has been proposed. Null unless it can be read, and is one of the next few.
   PublicationPtr preview(const agreement::Decision& proposal);
-  void set_load(const agreement::GivenUp& given_up, bool most_are_strained) {
+  void set_load(const agreement::GivenUp& given_up, bool most_are_strained, bool lacks_only_disks = false) {
+    lacks_only_disks_ = lacks_only_disks;
     given_up_ = given_up;
     most_are_strained_ = most_are_strained;
   }
@@ -119,6 +125,7 @@ class Sequencer {
   CellId cell_;
   FindCatalogue find_catalogue_;
   Slot next_slot_;
+  bool lacks_only_disks_ = false;
   agreement::GivenUp given_up_{site_->settings.rate};
   bool most_are_strained_ = false;
   Slot skips_in_a_row_ = 0;

@@ -21,7 +21,7 @@ void Source::take_in(const site::SitePtr& site, Slot from_slot) {
   if (is_taken_in()) return;
   const auto pass_on = [this](const client::Estimate& estimate) { on_estimate(estimate); };
   const auto note_skip = [this](const client::Skipped& skipped) {
-    upstream_has_majority_ = skipped.reason != no_majority && skipped.by != "client";
+    upstream_has_majority_ = !tells_of_no_majority(skipped.reason) && skipped.by != "client";
   };
   try {
     upstream_.emplace(

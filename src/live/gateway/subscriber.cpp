@@ -338,7 +338,7 @@ void Subscriber::give_up_former_cells() {
         std::max(entry.second + sequence.rate().slots_in(former_cell_given_up), sequence.oldest_slot()))
       return false;
     const Sequencer::FirstRecord& record = sequence.first_record(last);
-    if (!record.estimate && std::string_view(record.skip_reason) == no_majority) report_missed({entry.first});
+    if (!record.estimate && tells_of_no_majority(record.skip_reason)) report_missed({entry.first});
     return true;
   });
 }
