@@ -19,8 +19,13 @@ class Governed : public ::testing::Test {
       const bool due = !shed.includes(slot_);
       const bool made = due && static_cast<double>(random_() % 1000) < 1000 * chance(shed.eighths);
       on_time += made;
+      const auto by = [&](Duration time) { return Governor::Count{due, due && (!made || queue > time)}; };
       governor_.observe(rate_.time_of(slot_).time_since_epoch(),
-                        {.queue = queue, .due = due, .missed = due && !made}, shed);
+                        {.queue = queue,
+                         .soon = by(governor_.soon()),
+                         .halfway = by(governor_.halfway()),
+                         .due = {due, due && !made}},
+                        shed);
     }
     return on_time / static_cast<double>(slots);
   }
@@ -44,11 +49,29 @@ TEST_F(Governed, ShedsLittleWhereThatSavesNoOther) {
   EXPECT_GT(share_on_time(30s, 120ms, [](int) { return 0.7; }), 0.45);
 }
 
-TEST_F(Governed, EndsTheDeepestSheddingWithinTwoSeconds) {
+TEST_F(Governed, BeginsWithinAFifthOfASecond) {
+  share_on_time(1s, 0ms, [](int) { return 1.0; });
+  share_on_time(200ms, 120ms, [](int) { return 0.0; });
+  EXPECT_GE(governor_.wish().eighths, 4);
+}
+
+// The slots then wait for a few starved concentrators, which no queue shows.
+TEST_F(Governed, TakesNoneBackOnWhileAllAreMissed) {
+  share_on_time(500ms, 120ms, [](int) { return 0.0; });
+  for (int step = 0; step < 100; ++step) {
+    const wire::Shed before = governor_.wish();
+    share_on_time(50ms, 0ms, [](int) { return 0.0; });
+    ASSERT_GE(governor_.wish(), before);
+  }
+  EXPECT_EQ(governor_.wish().eighths, wire::Shed::most);
+}
+
+TEST_F(Governed, EndsTheDeepestSheddingWithinASecond) {
   share_on_time(6s, 300ms, [](int) { return 0.0; });
   ASSERT_GE(governor_.wish().eighths, wire::Shed::most - 1);
-  share_on_time(1800ms, 0ms, [](int) { return 1.0; });
+  share_on_time(800ms, 0ms, [](int) { return 1.0; });
   EXPECT_EQ(governor_.wish().eighths, 0);
+  share_on_time(1s, 0ms, [](int) { return 1.0; });
   EXPECT_FALSE(governor_.is_strained());
 }
 

@@ -49,6 +49,7 @@ struct Level {
   std::uint64_t slice_us;
   // On a machine that a whole site shares. Each step is a quarter more of a core that is short: at -18 the
   // estimators took nine cores of 16, mostly to make up for frames that the starved concentrators sent late.
+  // But at par with 40 concentrators, gateways were too late to keep their subscribers from dialling others.
   std::int32_t shared_niceness;
 };
 
@@ -58,28 +59,28 @@ struct Level {
 constexpr std::array<Level, 9> levels{{{0, 10, 0, 10},
                                        {0, 5, 0, 5},
                                        {0, 0, 0, 0},
-                                       {0, 0, 0, -15},
+                                       {0, 0, 0, -13},
                                        {4, -18, 400, -13},
                                        {2, -18, 1000, -13},
                                        {3, -18, 0, -13},
-                                       {4, -18, 400, -13},
-                                       {4, -5, 400, -15}}};
+                                       {4, -18, 400, -17},
+                                       {4, -5, 400, -17}}};
 
 // How the program began.
 const int starting_niceness = getpriority(PRIO_PROCESS, 0);
 const bool operator_chose_policy = sched_getscheduler(0) != SCHED_OTHER;
-const cpu_set_t starting_cores = [] {
+cpu_set_t own_cores() {
   cpu_set_t cores{};
   sched_getaffinity(0, sizeof cores, &cores);
   return cores;
-}();
+}
+const cpu_set_t starting_cores = own_cores();
 
 // Real-time threads stay off an eighth of the cores, so that no flood or overload can starve the rest: disks,
 // handshakes and the operator's shell. A full-size site can fill a smaller machine than this.
 constexpr int real_time_cores_min = 24;
 
-cpu_set_t real_time_cores() {
-  cpu_set_t cores = starting_cores;
+cpu_set_t real_time_cores(cpu_set_t cores) {
   for (int core = 0, spared = std::max(CPU_COUNT(&cores) / 8, 1); spared > 0; ++core) {
     spared -= CPU_ISSET(core, &cores) ? 1 : 0;
     CPU_CLR(core, &cores);
@@ -114,6 +115,7 @@ struct Threads {
   std::map<pid_t, Precedence> precedences;
   std::map<pid_t, RationedThread> rationed;
   std::map<pid_t, const std::atomic<int>*> jobs;
+  cpu_set_t allowed = starting_cores;
   bool machine_is_shared = false;
   bool real_time = false;
   bool has_background = false;
@@ -135,7 +137,7 @@ struct Threads {
     rationed.erase(thread);
     const Level& level = levels.at(static_cast<std::size_t>(precedence));
     const bool raised = raise(thread, precedence);
-    const cpu_set_t cores = raised ? real_time_cores() : starting_cores;
+    const cpu_set_t cores = raised ? real_time_cores(allowed) : allowed;
     sched_setaffinity(thread, sizeof cores, &cores);
     if (raised) return;
     const int niceness = machine_is_shared ? level.shared_niceness : level.niceness;
@@ -168,16 +170,29 @@ void block_signals() {
 
 // Real-time threads that want more cores than there are leave the last of them none at all. Its frames are
 // then late, resent and dialled elsewhere, which is more work for all, and the site never recovers.
+// Nothing of ours moves this thread, so its cores are those that the operator or a container allows just now.
 void watch_saturation() {
+  using namespace std::chrono;
+  using Look = duration<std::int64_t, std::ratio<1, 20>>;
   name_thread("saturation");
   block_signals();
   if (!Scheduling{.policy = SCHED_RR, .priority = levels.back().real_time_priority + 1}.apply(0)) return;
-  for (Saturation saturation(real_time_cores());;) {
-    std::this_thread::sleep_until(std::chrono::ceil<std::chrono::seconds>(std::chrono::steady_clock::now()));
-    std::ifstream stat("/proc/stat");
-    saturation.sample(stat);
+  cpu_set_t allowed = starting_cores;
+  seconds sampled{};
+  for (Saturation saturation(real_time_cores(allowed));;) {
+    std::this_thread::sleep_until(ceil<Look>(steady_clock::now()));
+    const cpu_set_t before = std::exchange(allowed, own_cores());
+    const bool has_moved = !CPU_EQUAL(&before, &allowed);
+    if (has_moved) saturation = Saturation(real_time_cores(allowed));
+    if (const auto now = floor<seconds>(steady_clock::now().time_since_epoch());
+        std::exchange(sampled, now) != now) {
+      std::ifstream stat("/proc/stat");
+      saturation.sample(stat);
+    }
+    const bool has_room = CPU_COUNT(&allowed) >= real_time_cores_min && !saturation.is_saturated();
     const std::scoped_lock lock(threads.mutex);
-    if (std::exchange(threads.real_time, !saturation.is_saturated()) == !saturation.is_saturated()) continue;
+    threads.allowed = allowed;
+    if (std::exchange(threads.real_time, has_room) == has_room && !has_moved) continue;
     for (const auto& [thread, precedence] : threads.precedences) threads.apply(thread, precedence);
   }
 }

@@ -32,6 +32,7 @@ constexpr int intervals_a_loss_report = 10s / wire::link_receipt_interval;
 constexpr Duration look_with_no_station = 40ms;
 constexpr Duration look_under_attack = 500us;
 constexpr Duration look_while_held_up = 500us;
+constexpr Duration look_while_overloaded = 40ms;
 constexpr Duration look_for_stand_in =
     4ms;  // Its answer is the last thing that an acknowledgement has time for.
 constexpr int intervals_a_metrics_update = 10;
@@ -63,6 +64,12 @@ class Concentrator final : public node::Node {
 
   void on_start(Instant now) override {
     started_ = host_.steady_time();
+    if (net::Loop* loop = host_.loop(); loop != nullptr && loop->nap) {
+      loop->nap = [&host = host_, until = rests_until_, usual = loop->nap] {
+        return std::max<Duration>(usual(),
+                                  std::min<Duration>(*until - host.loop_time(), look_while_overloaded));
+      };
+    }
     if (surroundings_.network) {
       devices_.emplace(
           host_, surroundings_,
@@ -181,6 +188,10 @@ class Concentrator final : public node::Node {
                                                                     : Pacer::gap_max));
     if (stations_.empty() && site_->grouping.keeps_links_apart()) wake_asked_ = now + look_with_no_station;
     wake_asked_ = std::min(wake_asked_, intake_.replicator().next_due());
+    const bool saves_looks = intake_.saver().tempo().is_cell_overloaded() && !is_held_up &&
+                             read_through_ > now - look_while_overloaded / 2;
+    if (saves_looks) wake_asked_ = next_look_while_overloaded(now);
+    *rests_until_ = saves_looks ? wake_asked_ : Instant{};
     host_.wake_by(wake_asked_);
   }
 
@@ -229,6 +240,13 @@ class Concentrator final : public node::Node {
 
  private:
   [[nodiscard]] SlotRate rate() const { return site_->settings.rate; }
+
+  // One look finds two slots complete. The later one is even, and those are the last to be given up.
+  [[nodiscard]] Instant next_look_while_overloaded(Instant now) const {
+    const Duration wait = site_->settings.wait;
+    const Slot even = (rate().at_or_before(now - wait) | 1) + 1;
+    return std::min(rate().time_of(even) + wait + look_while_held_up, now + look_while_overloaded);
+  }
 
   [[nodiscard]] nlohmann::json spool_losses() const {
     nlohmann::json list = nlohmann::json::array();
@@ -576,7 +594,9 @@ class Concentrator final : public node::Node {
   ResendBudget resend_budget_;
   Instant next_report_ = Instant::max();  // The earliest that any link owes a receipt.
   Instant wake_asked_;
-  Duration latest_wake_{};  // In this receipt interval.
+  std::shared_ptr<Instant> rests_until_ =
+      std::make_shared<Instant>();  // Even from its sockets. The loop has it too.
+  Duration latest_wake_{};          // In this receipt interval.
 
   node::Metric &stations_heard_, &backlog_bytes_, &spool_bytes_, &shedding_;
 };

@@ -26,6 +26,8 @@ class Tempo {
                          (latest_wake > starved_wake && (live_frames_late || slowest_save_ > missed_save));
     starved_share_ += ((starved ? 1 : 0) - starved_share_) / 32;
     sheds_ = starved_share_ > (sheds_ ? 0.1 : 0.5);
+    intervals_overloaded_ =
+        pressure == wire::Pressure::shedding ? overload_intervals : std::max(intervals_overloaded_ - 1, 0);
     intervals_behind_ = slowest_save_ > overdue_save ? behind_intervals : std::max(intervals_behind_ - 1, 0);
     slowest_save_ = {};
   }
@@ -35,24 +37,28 @@ class Tempo {
   [[nodiscard]] bool is_behind_with_saving() const { return intervals_behind_ > 0; }
 
   // Where the stores are short of processor time too, they are slow in turn, and stand-ins only add to it.
-  [[nodiscard]] Duration stores_patience() const { return sheds_ ? 300ms : archive::usual_patience; }
+  [[nodiscard]] Duration stores_patience() const { return sheds() ? 300ms : archive::usual_patience; }
 
   // While it sheds work, a station hears in every third interval: well before it takes the path for silent.
   [[nodiscard]] bool answers(StationId station, std::int64_t interval) const {
-    return !sheds_ || (station + interval) % 3 == 0;
+    return !sheds() || (station + interval) % 3 == 0;
   }
-  [[nodiscard]] bool sheds() const { return sheds_; }
+  [[nodiscard]] bool sheds() const { return sheds_ || is_cell_overloaded(); }
+  // Timestamps are being given up, or were just now. The work that this saves would bring that back at once.
+  [[nodiscard]] bool is_cell_overloaded() const { return intervals_overloaded_ > 0; }
 
  private:
   static constexpr Duration starved_wake = 4ms;
   static constexpr Duration missed_save = 100ms;
   static constexpr Duration overdue_save = 1s;
   static constexpr int behind_intervals = 1s / wire::link_receipt_interval;
+  static constexpr int overload_intervals = 800ms / wire::link_receipt_interval;
 
   Duration slowest_save_{};
   double starved_share_ = 0;  // Of the last 1.5 s or so.
   bool sheds_ = false;
   int intervals_behind_ = 0;
+  int intervals_overloaded_ = 0;
 };
 
 }  // namespace meridian::concentrator

@@ -256,6 +256,17 @@ Duration FirstVersions::time_queued(Slot slot, const OpenSlot& open) const {
   return member_.now() - std::min(open.closed_at.value_or(proved_by), proved_by);
 }
 
+Governor::Count FirstVersions::count_proposals(Slot& judged_through, Slot last) const {
+  Governor::Count count;
+  for (Slot slot = std::max(std::exchange(judged_through, last), last - wire::Shed::period) + 1; slot <= last;
+       ++slot) {
+    if (!member_.fence().covers(slot) || is_given_up(slot)) continue;
+    ++count.reached;
+    count.lacking += !member_.voter().is_proposed({slot, 1});
+  }
+  return count;
+}
+
 void FirstVersions::govern() {
   const Slot present = member_.slot_at(0s);
   const Slot last_due = member_.slot_at(finishing_lead - settings_.deadline);
@@ -265,12 +276,13 @@ void FirstVersions::govern() {
       sample.queue = std::max(sample.queue, time_queued(entry->first, entry->second));
   }
   sample.queue += feeds_.lag();
-  const Slot judged = std::max(std::exchange(judged_through_, last_due), last_due - wire::Shed::period);
-  for (Slot slot = judged + 1; slot <= last_due; ++slot) {
-    if (!member_.fence().covers(slot) || is_given_up(slot)) continue;
-    ++sample.due;
-    sample.missed += !member_.voter().is_proposed({slot, 1});
-  }
+  const Duration closing = settings_.wait + settings_.hop;
+  sample.soon = count_proposals(judged_through_.soon, member_.slot_at(-closing - governor_.soon()));
+  sample.halfway = count_proposals(judged_through_.halfway, member_.slot_at(-closing - governor_.halfway()));
+  sample.due = count_proposals(judged_through_.due, last_due);
+  // Solves that were timed under a heavier load would keep us from trying any.
+  if (const wire::Shed before = std::exchange(shed_, member_.given_up().shed()); shed_ > before)
+    typical_solve_ = std::min(typical_solve_, governor_.halfway() / 2);
   governor_.observe(member_.watch().steady(), sample, member_.given_up().shed());
   member_.set_load(governor_.is_strained(), governor_.wish());
 }

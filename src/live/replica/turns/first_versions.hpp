@@ -75,6 +75,7 @@ class FirstVersions {
   [[nodiscard]] Duration time_queued(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] bool keeps_turn(Slot slot, int place) const;
   bool may_ask_for(Slot slot);
+  Governor::Count count_proposals(Slot& judged_through, Slot last) const;
   void govern();
   void solve_ahead(Slot slot, OpenSlot& open);
   void on_solved(Instant now, agreement::Key key, const agreement::Value& value);
@@ -90,7 +91,10 @@ class FirstVersions {
   SolverLane lane_;
   TwinWait twin_wait_;
   Governor governor_;
-  Slot judged_through_ = 0;  // Whether each was missed.
+  struct {
+    Slot soon = 0, halfway = 0, due = 0;
+  } judged_through_;
+  wire::Shed shed_;
   Duration solve_began_at_{};
   Duration typical_solve_{};
   bool last_had_rivals_ = false;  // The slot last solved. The next one's may only have yet to come.
