@@ -129,6 +129,24 @@ double Drill::age_ms(SlotRange range, double quantile) const {
   return delivered_ages(receptions(range), &Reception::worst_age).quantile_ms(quantile);
 }
 
+void Drill::print_course(Slot from) const {
+  fmt::print("\n. usable; u unusable; o skipped for overload; s skipped otherwise; L past the deadline\n");
+  for (Slot first = from; first < end(); first += rate().per_second) {
+    const SlotRange second{first, first + rate().per_second};
+    std::string letters;
+    for (Slot slot = first; const Reception& reception : receptions(second)) {
+      letters += reception.last_record > site().settings.deadline ? 'L'
+                 : reception.complete()                        ? (unusable({slot, slot + 1}) > 0 ? 'u' : '.')
+                 : reception.skip_reason == client::overloaded ? 'o'
+                                                               : 's';
+      ++slot;
+    }
+    if (letters.find_first_not_of('.') == std::string::npos) continue;
+    fmt::print("{:3} s {} median {:.0f} ms\n", (first - from) / rate().per_second, letters,
+               age_ms(second, 0.5));
+  }
+}
+
 void Drill::expect_as_in_calm(Limits& limits, SlotRange range) const {
   limits.at_most("skipped", skipped(range), 0);
   limits.at_most("unusable", unusable(range), 0);

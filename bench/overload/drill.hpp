@@ -13,7 +13,8 @@ struct DrillOptions {
   double calm_s = 10;  // Long enough for the stores to seal a window.
   std::optional<double> seconds;
   std::optional<int> crowd;
-  std::string scenario;  // Its text. Its times count from the start of the calm.
+  std::optional<int> cores;  // In a shortage, in place of its share of those needed.
+  std::string scenario;      // Its text. Its times count from the start of the calm.
 
   [[nodiscard]] Duration length(Duration usual) const { return seconds ? from_seconds(*seconds) : usual; }
 };
@@ -53,6 +54,8 @@ class Drill {
   [[nodiscard]] int skipped(SlotRange range) const;  // For any subscriber.
   [[nodiscard]] int unusable(SlotRange range) const { return static_cast<int>(total(range).unusable_slots); }
   [[nodiscard]] double percent_usable_on_time(SlotRange range) const;
+  // A line for each second from `from` on that wasn't perfect, with a letter for each timestamp.
+  void print_course(Slot from) const;
   // No skip, no unusable estimate, and p99.9 within 10 ms of calm.
   void expect_as_in_calm(Limits& limits, SlotRange range) const;
   // Of the estimates that reached everybody, as skipped and unusable ones are counted apart.

@@ -8,7 +8,7 @@
 int main(int argc, char** argv) {
   using namespace meridian;
   CLI::App app(
-      "Overloads a cluster in one of nine ways, checks every answer, and holds the result to limits.");
+      "Overloads a cluster or breaks it in one way, checks every answer, and holds the result to limits.");
   std::string row;
   bench::DrillOptions options;
   app.add_option("TROUBLE", row)->required()->check(CLI::IsMember(bench::rows()));
@@ -23,6 +23,8 @@ int main(int argc, char** argv) {
   app.add_option("--crowd", options.crowd,
                  "The consoles that query (150), or subscribers that reconnect (1000)")
       ->check(CLI::Range(1, 5000));
+  app.add_option("--cores", options.cores, "The nodes' cores in a shortage, to compare two builds")
+      ->check(CLI::Range(1, 1024));
   app.add_option("--station-threads", options.measurement.trial.fleet.threads)->check(CLI::Range(1, 256));
   return bench::run_main(app, options.measurement.trial, argc, argv,
                          [&] { return bench::rows().at(row)(options).print(row) ? 0 : 1; });

@@ -1,7 +1,9 @@
 #include "overload/rows.hpp"
 
+#include "base/log.hpp"
 #include "grid/placement.hpp"
 #include "overload/consoles.hpp"
+#include "overload/failures.hpp"
 #include "overload/squeeze.hpp"
 #include "overload/switching.hpp"
 #include "site/folder.hpp"
@@ -19,40 +21,59 @@ struct Shortage {
 };
 
 // What the nodes need is what they took in calm.
-Shortage run_short_of_cores(Drill& drill, double share, Duration span) {
+Shortage run_short_of_cores(Drill& drill, double share, Duration span, std::optional<int> given) {
   const Usage first = drill.measurement().usage();
   drill.measure_calm();
   const Usage before = drill.measurement().usage();
   const double needed = node_cores(first, before);
-  const int cores =
-      std::max(1, static_cast<int>(std::min(std::round(share * needed), (share + 0.1) * needed)));
-  if (cores > (share + 0.1) * needed)
+  const int cores = given.value_or(
+      std::max(1, static_cast<int>(std::min(std::round(share * needed), (share + 0.1) * needed))));
+  if (!given && cores > (share + 0.1) * needed)
     throw Error("the nodes need only {:.1f} cores, so {} would be too mild a shortage: use more buses",
                 needed, cores);
+  log::info("the shortage begins");
   const Slot from = drill.present();
   {
     Squeeze squeeze(before, cores);
     drill.pass(span, [&] { squeeze.renew(); });
   }
-  return {{from, drill.present()},
+  const Slot until = drill.present();
+  const Usage after = drill.measurement().usage();
+  fmt::print("In calm:\n");
+  fmt::print("{}\nIn the shortage:\n", print_usage(first, before));
+  fmt::print("{}\nIn all:\n", print_usage(before, after));
+  return {{from, until},
           fmt::format("on {} of {:.1f} cores", cores, needed),
-          drill.sends_against_calm(before, drill.measurement().usage()),
+          drill.sends_against_calm(before, after),
           drill.backlog_s()};
 }
 
 Limits half_cores(DrillOptions options) {
   Drill drill(options);
-  const Shortage shortage = run_short_of_cores(drill, 0.5, options.length(10s));
+  const Shortage shortage = run_short_of_cores(drill, 0.5, options.length(10s), options.cores);
   drill.pass(aftermath);
 
   Limits limits = drill.finish();
+  drill.print_course(shortage.range.from);
   limits.begin_line(shortage.heading);
-  limits.at_least("% usable and on time", drill.percent_usable_on_time(shortage.range), 25);
+  limits.at_least("% usable and on time", drill.percent_usable_on_time(shortage.range), 53);
   limits.at_most("unusable", drill.unusable(shortage.range), 0);
   const auto is_late = [&](const Reception& one) { return one.last_record > drill.site().settings.deadline; };
   limits.at_most("past the deadline", std::ranges::count_if(drill.receptions(shortage.range), is_late), 0);
+  // Timestamps that were already due would be lost whatever it did, so this counts from the first loss.
+  const auto records = drill.receptions(shortage.range);
+  const auto first_skip = std::ranges::find(records, false, &Reception::complete);
+  const auto first_shed = std::ranges::find(records, client::overloaded, &Reception::skip_reason);
+  limits.at_most("s from the first skip until one says why",
+                 static_cast<double>(first_shed - first_skip) / drill.rate().per_second, 0.2);
+  limits.note("s until the first skip",
+              static_cast<double>(first_skip - records.begin()) / drill.rate().per_second);
+  limits.note("s of backlog at its end", shortage.backlog_s);
   limits.begin_line("sends against calm");
   for (const auto& [role, ratio] : shortage.sends) limits.at_most(role, ratio, 1.1);
+  limits.begin_line("from 1 s after");
+  limits.at_most("skipped", drill.skipped({shortage.range.until + drill.rate().slots_in(1s), drill.end()}),
+                 0);
   limits.begin_line("from 2 s after");
   drill.expect_as_in_calm(limits, {shortage.range.until + drill.rate().slots_in(2s), drill.end()});
   return limits;
@@ -60,9 +81,10 @@ Limits half_cores(DrillOptions options) {
 
 Limits two_thirds(DrillOptions options) {
   Drill drill(options);
-  const Shortage shortage = run_short_of_cores(drill, 2.0 / 3, options.length(120s));
+  const Shortage shortage = run_short_of_cores(drill, 2.0 / 3, options.length(120s), options.cores);
 
   Limits limits = drill.finish();
+  drill.print_course(shortage.range.from);
   limits.begin_line(shortage.heading);
   limits.at_least("% usable and on time", drill.percent_usable_on_time(shortage.range), 50);
   limits.note("skipped", drill.skipped(shortage.range));
@@ -343,7 +365,13 @@ const std::map<std::string, Limits (*)(DrillOptions)>& rows() {
                                                                    {"background", background},
                                                                    {"grid-trouble", grid_trouble},
                                                                    {"switching", busy_switching},
-                                                                   {"reconnect", reconnect}};
+                                                                   {"reconnect", reconnect},
+                                                                   {"all-stall", all_stall},
+                                                                   {"two-machines", two_machines},
+                                                                   {"zone-after-flap", zone_after_flap},
+                                                                   {"disk-and-zone", disk_and_zone},
+                                                                   {"all-disks", all_disks},
+                                                                   {"model-in-storm", model_in_storm}};
   return all;
 }
 

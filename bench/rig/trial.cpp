@@ -72,6 +72,11 @@ void Trial::make_site(const TrialOptions& options) {
       if (!exit.clean) throw Error("meridian init {}", exit.how);
     }
   }
+  if (options.edit_site) {
+    site::Site site = *site::load_site(folder_.path);
+    options.edit_site(site);
+    site::write_site(site);
+  }
   if (options.plain_devices || options.edit_model) {
     grid::Model model = site::read_model_files(folder_.path);
     if (options.plain_devices) make_devices_plain(model);

@@ -14,6 +14,7 @@ struct TrialOptions {
   std::string scenario_text;  // If any, it takes the place of the world's scenario.
   simulation::FleetOptions fleet;
   std::function<void(grid::Model&, const site::Site&)> edit_model;  // Optional: before anything runs.
+  std::function<void(site::Site&)> edit_site;                       // Optional: before that.
   bool plain_devices = false;                                       // Every station is a bare C37.118 device.
   bool keep_every_frame = false;  // Otherwise the stores keep half a minute, unless the arguments say.
   bool restart = false;           // A node that dies is started again a second later.
