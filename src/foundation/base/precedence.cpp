@@ -59,10 +59,10 @@ struct Level {
 constexpr std::array<Level, 9> levels{{{0, 10, 0, 10},
                                        {0, 5, 0, 5},
                                        {0, 0, 0, 0},
-                                       {0, 0, 0, -13},
+                                       {0, 0, 0, -15},
                                        {4, -18, 400, -13},
                                        {2, -18, 1000, -13},
-                                       {3, -18, 0, -13},
+                                       {3, -18, 0, -15},
                                        {4, -18, 400, -17},
                                        {4, -5, 400, -17}}};
 
@@ -204,7 +204,7 @@ void ration_background() {
   constexpr std::chrono::milliseconds idle_for{95};
   name_thread("ration");
   block_signals();
-  const int live_niceness = levels[static_cast<std::size_t>(Precedence::saving)].shared_niceness;
+  const int live_niceness = levels[static_cast<std::size_t>(Precedence::forwarding)].shared_niceness;
   const Scheduling lifted{.policy = SCHED_BATCH, .niceness = starting_niceness + live_niceness};
   const Scheduling idle{.policy = SCHED_IDLE};
   if (!Scheduling{.niceness = lifted.niceness}.apply(0)) return;

@@ -11,6 +11,8 @@ constexpr Duration period_least = 140ms;
 constexpr Duration budget_least = 60ms;
 // The work that strain puts off would bring it back at once.
 constexpr Duration strain_memory = 600ms;
+// The shortage may well go on, and only a strained replica refuses to close without starved concentrators.
+constexpr Duration shedding_memory = 1200ms;
 // A queue that neither grows nor goes may be a slow link, which no shedding cures.
 constexpr int periods_between_probes = 6;
 constexpr int tries_least = 5;
@@ -65,7 +67,7 @@ void Governor::observe(Duration now, const Sample& sample, wire::Shed shed) {
     wish_.eighths = first_step;
     strained_at_ = period_began_ = now;
   }
-  is_strained_ = now - strained_at_ < strain_memory || shed.eighths > 0 || now - changed_at_ < period_;
+  is_strained_ = now - strained_at_ < strain_memory || shed.eighths > 0 || now - changed_at_ < shedding_memory;
 
   if (now - period_began_ < period_) return;
   // With no queue the solves may just be slow, and giving some up would save none of the rest.
