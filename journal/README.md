@@ -95,6 +95,7 @@ Each entry is about one design decision. It gives the problem, the options that 
 - [Two ordinary failures at once](double-failures.md)
 - [A site that is short of processor time](overload.md)
 - [Overload at the replicas](overload-at-the-replicas.md)
+- [Half the cores](half-the-cores.md)
 - [Recovering without overload](recovery.md)
 - [Asking by the slot](asking-by-slot.md)
 - [Past runs at scale](past-runs-at-scale.md)

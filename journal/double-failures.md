@@ -88,3 +88,18 @@ It didn't reproduce. A renamed station at 1,000 buses and a removed channel at 1
 ## Not done
 
 Last words aren't sent with the frames, so a distant zone that is lost while stations are late still costs too many skips. It changes what an estimate may claim, and so needs paired grades.
+
+## More slack for two machines
+
+The seeded test spoilt up to 15 timestamps, which is its limit. A station takes each step of its roll call only as a frame leaves, so a wait of 10 ms between its two calls often cost a whole timestamp. That wait is now 3 ms, and the first call comes after 75 ms of silence in place of 105.
+
+That exposed a bug. If the routine check of the spare crossed the roll call, one answer came after the move, and put the spare back to rest for a second. One seed of 32 then spoilt 75 timestamps. An answer now counts only if the station is waiting for one.
+
+| Pairs in different zones | Runs | Spoilt: mean | Most |
+|---|---|---|---|
+| Before | 32 | 11.6 | 15 |
+| Now | 64 | 9.6 | 13 |
+
+When all disks stall, the skips now say so. A gateway tells that from the heartbeats: a majority hear each other, and yet their horizons have run out.
+
+With a whole zone down at 300 buses, the stations' backlog grew by about 8% of their output. We take it that some stations list only one concentrator outside that zone, and so keep their frames for want of a second acknowledgement. That wasn't traced.

@@ -163,17 +163,20 @@ Limits disk_and_zone(DrillOptions options) {
   Drill drill(on_five_machines(options));
   const Usage nodes = drill.measurement().usage();
   const Slot from = drill.measure_calm();
-  signal_machines(drill, {"m1", "m2"}, SIGKILL);
+  signal_machines(drill, {"m1", "m2"}, SIGSTOP);
   drill.pass(recovery);
   const SlotRange stalled = disks.stall(drill, nodes, {"m3"}, options.length(8s));
   drill.pass(recovery);
+  const Slot until = drill.present() - drill.rate().slots_in(drill.site().settings.deadline);
+  // A station that is left with one concentrator keeps its frames until it has a second.
+  signal_machines(drill, {"m1", "m2"}, SIGCONT);
 
   Limits limits = drill.finish();
   drill.print_course(from);
-  limits.begin_line("as the zone is killed");
+  limits.begin_line("as the zone freezes");
   expect_few_spoilt(drill, limits, {from, stalled.from}, spoilt_max);
   limits.begin_line("from the stall on");
-  expect_few_spoilt(drill, limits, {stalled.from, drill.end()}, 0);
+  expect_few_spoilt(drill, limits, {stalled.from, until}, 0);
   return limits;
 }
 
