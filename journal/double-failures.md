@@ -100,6 +100,23 @@ That exposed a bug. If the routine check of the spare crossed the roll call, one
 | Before | 32 | 11.6 | 15 |
 | Now | 64 | 9.6 | 13 |
 
+`overload_bench two-machines --seed 8 --calm 8 --seconds 6` then ran once at 11,000 buses, with 19 of 32 cores busy. The freeze spoilt 13 timestamps, of which 6 were skipped and 2 unusable, and the machines' return spoilt 4. Every frame was saved. A loss of power wasn't tried at that size.
+
 When all disks stall, the skips now say so. A gateway tells that from the heartbeats: a majority hear each other, and yet their horizons have run out.
 
 With a whole zone down at 300 buses, the stations' backlog grew by about 8% of their output. We take it that some stations list only one concentrator outside that zone, and so keep their frames for want of a second acknowledgement. That wasn't traced.
+
+## Where each row stands
+
+| Failure | Latest result | Target |
+|---|---|---|
+| All nodes stall for 0.5 s | Not measured again. `all-stall` has never run to its end. | Not shown at full size |
+| Two machines freeze or lose power | Frozen, at 11,000 buses: 13 spoilt. Seeded, both ways: at most 13. | Met for a freeze |
+| A zone is lost after a flap | Seeded: within its limit. At 300 buses, earlier: 0. `zone-after-flap` hasn't run. | Not shown at full size |
+| One disk stalls while a zone is down; all disks stall | Seeded: no skip; estimates stop, with the true reason. `disk-and-zone` and `all-disks` have no result. | Not shown at full size; missed by choice |
+| A distant zone is lost while stations are late | Not measured, and nothing was built. | Missed |
+| A subscriber has half its bandwidth | Earlier: 29 to 45% | Not measured again |
+| 1,000 subscribers reconnect | Earlier: served in 2.6 s, with no skip | Not measured again |
+| Half the cores | [40% usable, none unusable or late](half-the-cores.md), before two pieces were taken out | Missed |
+| A fault, an island and a bend | Not measured again | Not shown |
+| A model is activated in the storm | Earlier: none dark. `model-in-storm` hasn't run. | Not measured again |

@@ -33,6 +33,13 @@ In the last row, a skip named the overload 0.12 s after the first skip, where th
 
 The nine unusable estimates came within a second after shedding had stopped. A replica that isn't strained takes a concentrator for gone after 120 ms of silence, and we took that for the cause without a trace.
 
+## Two pieces were taken out again
+
+**So the code as it stands has no run at full size**, and the last four rows of the table may flatter it.
+
+- The weights were niceness −17 for estimators' and gateways' own threads and −15 for stores, against −13. They broke the tested rule that no role outranks those that feed it, so all are at −13 again. The only run with like shares is the second row, which had the blind governor.
+- Subscribers passed on one gateway's `overloaded` at once. But a gateway also gives that reason when it merely lacks a value, so another's timely estimate could be dropped. Estimates therefore still wait until about 212 ms behind a skip. A mark for timestamps that were really given up would allow it.
+
 ## What failed
 
 - Ending real time was by itself far worse than leaving it on.

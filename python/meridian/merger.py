@@ -14,7 +14,6 @@ from .wire import Skip
 # other may still have the estimate.
 LONE_SKIP_LEAD_S = 0.022
 OWN_SKIP_LEAD_S = 0.016
-OVERLOADED = "the estimators are overloaded"  # No other gateway would do better.
 CORRECTION_SPAN_S = 15
 NONE_WANTED = 2**32 - 1  # In place of a version, for a timestamp at which another cell had the buses.
 
@@ -205,8 +204,7 @@ class Merger:
         left_s = slot / self._rate + self._deadline_s - now_s
         # A later estimate shows that time has passed, though this machine's clock may be far behind.
         is_past = any(key[0] >= slot + self._deadline_s * self._rate for key in self._waiting)
-        is_final = len(reasons) >= sources or OVERLOADED in reasons.values()
-        if reasons and (is_final or left_s <= LONE_SKIP_LEAD_S or is_past):
+        if reasons and (len(reasons) >= sources or left_s <= LONE_SKIP_LEAD_S or is_past):
             return Cell(cell, 0, "", *reasons.popitem())
         if may_give_up and left_s <= OWN_SKIP_LEAD_S:
             return Cell(cell, 0, "", "client", "no gateway answered in time")

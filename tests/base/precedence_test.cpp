@@ -62,9 +62,8 @@ TEST(Precedence, OnASharedMachineNoRoleStarvesThoseThatFeedIt) {
     return niceness;
   };
   for (const Precedence feeder : {Precedence::connecting, Precedence::forwarding, Precedence::saving}) {
-    EXPECT_LE(niceness_of(feeder).value_or(-20), niceness_of(Precedence::solving).value_or(20));
-    // Each of those few threads has several concentrators' work.
-    EXPECT_LE(niceness_of(feeder).value_or(-20), niceness_of(Precedence::delivering).value_or(20) + 4);
+    for (const Precedence fed : {Precedence::solving, Precedence::delivering})
+      EXPECT_LE(niceness_of(feeder).value_or(-20), niceness_of(fed).value_or(20));
   }
 }
 

@@ -49,7 +49,6 @@ struct Level {
   std::uint64_t slice_us;
   // On a machine that a whole site shares. Each step is a quarter more of a core that is short: at -18 the
   // estimators took nine cores of 16, mostly to make up for frames that the starved concentrators sent late.
-  // But at par with 40 concentrators, gateways were too late to keep their subscribers from dialling others.
   std::int32_t shared_niceness;
 };
 
@@ -62,9 +61,9 @@ constexpr std::array<Level, 9> levels{{{0, 10, 0, 10},
                                        {0, 0, 0, -15},
                                        {4, -18, 400, -13},
                                        {2, -18, 1000, -13},
-                                       {3, -18, 0, -15},
-                                       {4, -18, 400, -17},
-                                       {4, -5, 400, -17}}};
+                                       {3, -18, 0, -13},
+                                       {4, -18, 400, -13},
+                                       {4, -5, 400, -15}}};
 
 // How the program began.
 const int starting_niceness = getpriority(PRIO_PROCESS, 0);
@@ -204,7 +203,7 @@ void ration_background() {
   constexpr std::chrono::milliseconds idle_for{95};
   name_thread("ration");
   block_signals();
-  const int live_niceness = levels[static_cast<std::size_t>(Precedence::forwarding)].shared_niceness;
+  const int live_niceness = levels[static_cast<std::size_t>(Precedence::saving)].shared_niceness;
   const Scheduling lifted{.policy = SCHED_BATCH, .niceness = starting_niceness + live_niceness};
   const Scheduling idle{.policy = SCHED_IDLE};
   if (!Scheduling{.niceness = lifted.niceness}.apply(0)) return;

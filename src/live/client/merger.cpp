@@ -11,9 +11,6 @@ namespace {
 // other may still have the estimate.
 constexpr Duration lone_skip_lead = 22ms;
 constexpr Duration own_skip_lead = 16ms;
-
-// No other gateway would do better, and the estimates that follow must not wait for one.
-bool is_final(const wire::Skip& skip) { return makes_way(skip.reason) || skip.reason == overloaded; }
 constexpr Duration correction_span = 15s;
 // Records wait behind a lone skip until its deadline, and a gateway sends up to two seconds of them at once.
 constexpr Duration backlog_span = 2s;
@@ -248,7 +245,7 @@ Instant Merger::release(Instant now, const Prospects& prospects) {
     for (const CellId cell : cells) {
       if (waiting_.contains({*next_slot_, 1, cell})) continue;
       if (const auto skips = skips_due(cell); !skips.empty()) {
-        if (!is_past && now < deadline - lone_skip_lead && !is_final(*skips.front()) &&
+        if (!is_past && now < deadline - lone_skip_lead && !makes_way(skips.front()->reason) &&
             skips.size() < prospects.sources(*next_slot_, cell))
           return deadline - lone_skip_lead;
         skipped.push_back({.cell = cell, .by = skips.front()->by, .skip_reason = skips.front()->reason});
