@@ -67,7 +67,8 @@ void Governor::observe(Duration now, const Sample& sample, wire::Shed shed) {
     wish_.eighths = first_step;
     strained_at_ = period_began_ = now;
   }
-  is_strained_ = now - strained_at_ < strain_memory || shed.eighths > 0 || now - changed_at_ < shedding_memory;
+  is_strained_ =
+      now - strained_at_ < strain_memory || shed.eighths > 0 || now - changed_at_ < shedding_memory;
 
   if (now - period_began_ < period_) return;
   // With no queue the solves may just be slow, and giving some up would save none of the rest.
