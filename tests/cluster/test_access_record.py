@@ -68,6 +68,14 @@ def test_a_flood_of_wrong_tokens_is_counted_and_hides_nothing(idle_cluster):
     assert "\x1b" not in text and token not in text and "guess" not in text
 
 
+def test_reads_of_analogs_and_scan_states_are_on_record(idle_cluster):
+    api = Api(idle_cluster, token=operator_token(idle_cluster))
+    for route in "analogs", "scan":
+        api.open(route, time="-5s").close()
+    asked = {"/api/v1/analogs time=-5s", "/api/v1/scan time=-5s"}
+    wait_for(lambda: {row["what"] for row in rows(idle_cluster, kind="read", user="tester")} == asked, "both")
+
+
 def test_another_sites_certificate_is_refused_on_record(make_cluster):
     cluster = start_real_site(make_cluster)
     foreign = make_cluster().folder / "credentials" / "admin.pem"

@@ -333,7 +333,8 @@ class Frontend final : public node::Frontend {
   }
 
   void note_read(const net::HttpExchange& exchange, const Identity& user) const {
-    constexpr std::array of_the_archive{"/api/v1/readings", "/api/v1/estimates", "/api/v1/trend"};
+    constexpr std::array of_the_archive{"/api/v1/readings", "/api/v1/estimates", "/api/v1/trend",
+                                        "/api/v1/analogs", "/api/v1/scan"};
     if (exchange.method != "GET" || std::ranges::count(of_the_archive, exchange.path) == 0) return;
     // The span comes first, as a long text is cut.
     std::string span, rest;
