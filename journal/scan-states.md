@@ -62,3 +62,11 @@ Analogs are blocks of the archive's first shard, filed by the second of their ar
 The first rule for a disturbance was a change of a metered flow by 10 MVA and 10%. The simulator's ambient drift took one tie line from 47 to 86 MW in 8 s, and so cost up to 57% of the buses their values in calm. A change must now also move the voltage across its branch by 0.005 pu, and one of Mvar alone reaches two branches and not six. Most calm scans of 400 buses then had 397 or 399 values. One, just after the site's start, had 280.
 
 With that drift, analogs that all lag by 2 s outvoted up to 13 sound PMU currents, and only 95.6% of the buses were within three sigmas. Now it takes ten sigmas to leave a phasor out, and sigmas grow with the measured drift times the analogs' age. The two were changed together, and the factor of three in the second was chosen by eye. The next four runs, of three scans each, had 98.2%, 99.2%, 96.0% and 100% within three sigmas, and at least 99.7% within 0.01 pu. They gave values for 99.75% of the buses, but for one with 98.1%, in which a part was withheld. So a running site often misses the aim of 99% within three sigmas. The simulator also steps some taps every 2 s, which may be the cause. No running site of over 400 buses was tried.
+
+## A line that is open and unreported
+
+A closed branch that reads no flow ties its ends' voltages together. When it was really open, those readings outvoted true kV meters, injections and even PMUs. On IEEE 118 with PMUs at a sixth of the buses, 5 of 17 open lines left a `telemetered` bus 0.05 to 0.48 pu off, with a sigma under 0.005 pu. On the Polish grid one left a bus 0.12 pu off. A case also kept the line closed, with false injections of up to 686 MVA at its ends.
+
+An idle branch with two or more misfits at its ends is now tried open. It stays open if that leaves two fewer, and its ends' voltages are two sigmas apart. One fewer would let a single meter that is stuck at nought open a line. All 17 then had every bus within three sigmas. Of 51 more trials, two had one bus beyond that, by 3.3 and 3.5 sigmas. The figures above for ACTIVSg2000 and the Polish 2383 didn't change.
+
+A scan that has such a branch is solved at least twice, and on a large grid with gross errors that may be most scans. The time above is from before this change. A branch with no analog of its own is never tried.

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import scipy.sparse as sp
 from harness import meridian
 from power_flow import Case
 from scan_scene import Scene, at, key_of
@@ -108,6 +109,46 @@ def test_analogs_from_before_a_trip_are_withheld_around_it(make_scene):
     assert np.mean((result.errors > 5 * result.sigmas)[result.telemetered].tolist() or [0]) < 0.01
     after = [row | {"time": at(29.9)} for row in scene.read_analogs(30)]
     assert scene.scan(before + after).has_value.mean() > 0.99
+
+
+def unseen_lines(scene):
+    """The most loaded lines that no PMU reads, and that lie in a loop."""
+    case, metered = scene.case, {row["branch"] - 1 for row in scene.channels if row["branch"]}
+    flows = abs(case.matrices()[1] @ scene.truth) * (case.branch[:, 8] == 0)
+    for line in np.argsort(-flows * abs(case.branch[:, 3])):
+        ends = np.delete(case.ends, line, axis=1)
+        links = sp.coo_matrix((np.ones(ends.shape[1]), ends), (len(scene.kv),) * 2)
+        if line not in metered and sp.csgraph.connected_components(links, directed=False)[0] == 1:
+            yield line
+
+
+@pytest.mark.parametrize("rank", range(4))
+def test_a_line_that_only_the_analogs_show_open_is_open(make_scene, rank):
+    scene = make_scene(buses=400)
+    line = list(unseen_lines(scene))[rank]
+    scene.case.branch[line, 10] = 0
+    scene.truth = scene.case.solve()
+    scene.read_phasors(30)
+    analogs = scene.read_analogs(30, kv_error=0.002)
+    result = scene.scan(analogs)
+    assert result.has_value.mean() > 0.99 and (result.errors < 5 * result.sigmas)[result.telemetered].all()
+    assert {branch for _, _, branch in result.named("branch open")} == {str(line + 1)}
+    done = scene.run("case", analogs, scene.folder / "case.m", "--steady")
+    assert "to be open" in done.stdout and Case(scene.folder / "case.m").branch[line, 10] == 0
+
+
+@pytest.mark.parametrize("ends", [1, 2])
+def test_meters_that_are_stuck_at_nought_open_no_line(make_scene, ends):
+    scene = make_scene(buses=400)
+    scene.read_phasors(30)
+    analogs = scene.read_analogs(30, kv_error=0.002)
+    line = next(unseen_lines(scene))
+    stuck = [row for row in analogs if row["branch"] == line + 1][:2 * ends]
+    for row in stuck:
+        row["value"] = 0
+    result = scene.scan(analogs)
+    assert len(stuck) == 2 * ends and not result.named("branch open")
+    assert (result.errors < 5 * result.sigmas)[result.telemetered].all()
 
 
 @pytest.mark.parametrize("ending", ["m", "raw", "zip"])

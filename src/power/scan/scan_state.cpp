@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/disk.hpp"
+#include "grid/captions.hpp"
 #include "tables/csv_writer.hpp"
 
 namespace meridian::scan {
@@ -104,10 +105,15 @@ std::string describe(const ScanState& state) {
   for (const AnalogFinding& finding : state.findings) ++causes[to_string(finding.cause)];
   const int untested = causes[to_string(Cause::untested)];
   causes.erase(to_string(Cause::untested));
-  return fmt::format(
+  std::string said = fmt::format(
       "The scan state spans {} to {}.\nIts buses: {}.\nIt uses {} analogs, of which nothing checks {}.{}\n",
       format_time(state.from), format_time(state.to), listed(statuses, " "), state.analogs_used, untested,
       causes.empty() ? "" : fmt::format(" It leaves out {}.", listed(causes, " for the reason ")));
+  const grid::Captions captions(state.snapshot.model.network);
+  for (const grid::BranchIndex branch : state.opened_branches)
+    said += fmt::format("It takes {} to be open, as the analogs show, though nothing has reported that.\n",
+                        captions.branch(branch));
+  return said;
 }
 
 }  // namespace meridian::scan

@@ -39,6 +39,8 @@ struct ScanState {
   // The analogs contradict these, so the scan state does without them.
   std::vector<grid::ChannelIndex> excluded_channels;
   std::vector<grid::BusIndex> excluded_zero_injections;
+  // In order. The readings show these open, so the snapshot has them so, though nothing has reported it.
+  std::vector<grid::BranchIndex> opened_branches;
   int steps = 0;
 
   [[nodiscard]] std::string_view status_of(grid::BusIndex bus) const {

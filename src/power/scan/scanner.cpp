@@ -1,5 +1,8 @@
 #include "scan/scanner.hpp"
 
+#include <map>
+#include <set>
+
 #include "estimation/limits.hpp"
 #include "grid/topology.hpp"
 #include "scan/disturbances.hpp"
@@ -25,6 +28,9 @@ constexpr double roughly_settled_pu = 0.01, settled_pu = 2e-4;
 constexpr double kv_min_pu = 0.5, kv_max_pu = 1.5, power_max_pu = 1e4;
 constexpr double sigma_min_pu = 1e-4;
 constexpr double unmoved_variance = 1e-12;
+// One meter that is stuck at nought explains one misfit, so it takes two to call a branch open.
+constexpr std::ptrdiff_t opening_misfits_min = 2;
+constexpr double parted_sigmas = 2;
 
 bool stays(const estimation::BusState& bus) {
   return bus.status <= BusStatus::checked || !std::isnan(bus.bound_pu);
@@ -32,20 +38,23 @@ bool stays(const estimation::BusState& bus) {
 
 class Scan {
  public:
-  Scan(Equations& equations, cases::Snapshot estimate)
+  Scan(Equations& equations, cases::Snapshot estimate, std::vector<grid::BranchIndex> opened)
       : equations_(equations),
         state_(without_analogs(std::move(estimate))),
         readings_(equations.size()),
         sources_(equations.size()) {
     is_withheld_.resize(estimate_.buses.size());
+    state_.opened_branches = std::move(opened);
+    for (const grid::BranchIndex branch : state_.opened_branches)
+      state_.snapshot.model.network.branches[branch].in_service = false;
   }
 
-  ScanState run(std::span<const Analog> analogs, Duration age_max, const Calm& calm) {
+  void run(std::span<const Analog> analogs, Duration age_max, const Calm& calm) {
     take_analogs(analogs, age_max, calm.since);
-    if (std::ranges::count(readings_, Reading::Kind::none, &Reading::kind) == std::ssize(readings_))
-      return std::move(state_);
+    if (std::ranges::count(readings_, Reading::Kind::none, &Reading::kind) == std::ssize(readings_)) return;
     equations_.start_from(estimate_);
     take_estimate();
+    find_idle_branches();
     drop_rows_at_withheld_buses();
     equations_.observe(readings_);
     settle(Want::voltages_only, roughly_settled_pu);
@@ -54,7 +63,30 @@ class Scan {
     settle(Want::everything, settled_pu);
     account_for_analogs();
     conclude(calm.drift_pu_per_s);
-    return std::move(state_);
+  }
+
+  ScanState take_state() { return std::move(state_); }
+
+  // Closed in the model, and read as carrying nothing.
+  [[nodiscard]] std::span<const grid::BranchIndex> idle_branches() const { return idle_branches_; }
+
+  // How many readings that bear on either end of a branch didn't fit.
+  [[nodiscard]] std::ptrdiff_t misfits_at(grid::BranchIndex branch) const {
+    std::set<RowIndex> rows;
+    for (const BusIndex bus : {network_.branches[branch].from, network_.branches[branch].to}) {
+      if (const auto found = misfits_.find(bus); found != misfits_.end())
+        rows.insert(found->second.begin(), found->second.end());
+    }
+    return std::ssize(rows);
+  }
+
+  // Its ends have voltages that would drive power through it. A tap could account for unlike magnitudes.
+  [[nodiscard]] bool has_parted_ends(grid::BranchIndex index) const {
+    const grid::Branch& branch = network_.branches[index];
+    const estimation::BusState &from = estimate_.buses[branch.from], &to = estimate_.buses[branch.to];
+    const Complex ratio = from.voltage_pu / to.voltage_pu * std::polar(1.0, -branch.shift_rad);
+    return (branch.transformer ? std::abs(std::arg(ratio)) : std::abs(ratio - 1.0)) >
+           parted_sigmas * std::hypot(from.sigma_pu, to.sigma_pu);
   }
 
  private:
@@ -134,8 +166,10 @@ class Scan {
     if (mw == nullptr || second == nullptr) return drop(row, if_alone);
     if (mw->branch < 0 ? network_.buses[mw->bus].zero_injection : !network_.branches[mw->branch].in_service) {
       // The model already says that nothing flows here.
+      const bool is_opened = std::ranges::binary_search(state_.opened_branches, mw->branch);
       for (const Analog* analog : std::exchange(sources_[row], {})) {
-        if (!is_nought(analog)) note(analog, mw->branch < 0 ? Cause::residual : Cause::branch_open);
+        if (is_opened || !is_nought(analog))
+          note(analog, mw->branch < 0 ? Cause::residual : Cause::branch_open);
       }
       return;
     }
@@ -168,6 +202,31 @@ class Scan {
         readings_[equations_.injection_row(bus)] = {Reading::Kind::phasor, 0,
                                                     solver::zero_injection_variance_min};
     }
+  }
+
+  // A line that is open at one end only still draws Mvar at the other.
+  void find_idle_branches() {
+    std::vector<bool> has_phasor_power(network_.branches.size());
+    for (grid::ChannelIndex index = 0; const grid::Channel& channel : estimate_.model.channels) {
+      const Reading& reading = readings_[index++];
+      if (channel.branch < 0 || reading.kind == Reading::Kind::none) continue;
+      const Complex power_pu = estimate_.buses[channel.bus].voltage_pu * std::conj(reading.value_pu);
+      if (square(power_pu.real()) > bad_score * reading.variance) has_phasor_power[channel.branch] = true;
+    }
+    for (grid::BranchIndex branch = 0; branch < std::ssize(network_.branches); ++branch) {
+      bool has_idle_end = false, has_power = has_phasor_power[branch];
+      for (const grid::End end : {grid::End::from, grid::End::to}) {
+        const auto [mw, mvar] = sources_[equations_.flow_row(branch, end)];
+        if (mw == nullptr) continue;
+        has_power |= !is_nought(mw);
+        has_idle_end |= is_nought(mvar);
+      }
+      if (has_idle_end && !has_power) idle_branches_.push_back(branch);
+    }
+  }
+
+  void count_misfit(RowIndex row) {
+    equations_.for_each_bus(row, [&](BusIndex bus) { misfits_[bus].push_back(row); });
   }
 
   void drop_rows_at_withheld_buses() {
@@ -243,6 +302,7 @@ class Scan {
   }
 
   void exclude(RowIndex row, const Misfit& misfit) {
+    count_misfit(row);
     if (row < std::ssize(estimate_.model.channels)) {
       state_.excluded_channels.push_back(row);
     } else if (sources_[row] == Source{}) {
@@ -258,8 +318,10 @@ class Scan {
     for (RowIndex row = 0; row < equations_.size(); ++row) {
       if (readings_[row].kind == Reading::Kind::none) continue;
       const Misfit misfit = equations_.misfit(row, readings_[row]);
-      if (misfit.score() > std::max(estimation::alarm_score, limit_of(row)))
+      if (misfit.score() > std::max(estimation::alarm_score, limit_of(row))) {
+        count_misfit(row);
         equations_.for_each_bus(row, [&](BusIndex bus) { is_withheld_[bus] = true; });
+      }
       for (const Analog* analog : sources_[row]) {
         if (analog == nullptr) continue;
         const bool is_used = equations_.has_value(equations_.bus_of(row));
@@ -331,12 +393,31 @@ class Scan {
   std::vector<Source> sources_;    // By row.
   double age_squares_ = 0;         // Of the analogs that are used, in seconds.
   std::vector<bool> is_withheld_;  // By bus.
+  std::vector<grid::BranchIndex> idle_branches_;
+  std::map<BusIndex, std::vector<RowIndex>> misfits_;
 };
 
 }  // namespace
 
-ScanState Scanner::scan(cases::Snapshot estimate, std::span<const Analog> analogs, const Calm& calm) {
-  return Scan(equations_, std::move(estimate)).run(analogs, options_.age_max, calm);
+// No flow in a closed branch ties its ends' voltages together, and can outvote true readings. So an idle
+// branch with misfits at its ends is tried open, and stays so if that explains them.
+ScanState Scanner::scan(const cases::Snapshot& estimate, std::span<const Analog> analogs, const Calm& calm) {
+  Scan as_reported(equations_, estimate, {});
+  as_reported.run(analogs, options_.age_max, calm);
+  std::vector<grid::BranchIndex> opened;
+  std::ranges::copy_if(
+      as_reported.idle_branches(), std::back_inserter(opened),
+      [&](grid::BranchIndex branch) { return as_reported.misfits_at(branch) >= opening_misfits_min; });
+  while (!opened.empty()) {
+    Scan trial(equations_, estimate, opened);
+    trial.run(analogs, options_.age_max, calm);
+    const auto refuted = std::erase_if(opened, [&](grid::BranchIndex branch) {
+      return !trial.has_parted_ends(branch) ||
+             as_reported.misfits_at(branch) - trial.misfits_at(branch) < opening_misfits_min;
+    });
+    if (refuted == 0) return trial.take_state();
+  }
+  return as_reported.take_state();
 }
 
 }  // namespace meridian::scan

@@ -22,7 +22,7 @@ class Scanner {
   //
   // The result has every anchored and checked bus, and every bus with a bound, exactly as the estimate has
   // it.
-  ScanState scan(cases::Snapshot estimate, std::span<const Analog> analogs, const Calm& calm);
+  ScanState scan(const cases::Snapshot& estimate, std::span<const Analog> analogs, const Calm& calm);
 
  private:
   ScanOptions options_;
