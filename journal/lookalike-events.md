@@ -60,4 +60,5 @@ Seeds 20,000 to 21,499 had no part in those changes. None of their grids had a l
 - In seeds 20,743 and 21,308, a stiff plant answers a trip, and noise turns its bus by just over the 0.05° that shows a loss. We tried asking for three times the turn's own noise as well. True losses on the test's ring then lost their names, so that was withdrawn.
 - In seed 20,283, an unmetered line trips beside a dark bus. It is told as a loss there "or else an unseen branch", and the event's buses lack one of the line's ends.
 - In seed 20,036, an unmetered line that had tripped with no name is closed again, and that is told as a lost load.
+- In seed 20,688, the final code tells a false `disturbance` of 12 MW. The last change to what a voltage's alarm accounts for probably caused it.
 - In seed 20,422, a plant is lost and goes dark, and an unmetered line near it is told as tripped.

@@ -180,3 +180,7 @@ In a spell, the same work takes two to three times the processor time in every p
 One estimate of a calm run on a busy host was unusable, for lack of 466 channels that counted as on time. The simulator stamps a batch of frames before the call that sends them, and its threads had stalled then. We took that for the cause without proof, and left the judge as it is.
 
 `world_failover 3 40` now skips 4 timestamps with two slow estimators at sites 8 ms apart, where it skipped 23. Nothing here was aimed at that, and we didn't find which change did it.
+
+## Beside release 0.5
+
+On a quiet AMD EPYC guest, commit 2a083274 had storms of 60 s with medians of 36.2, 36.9 and 35.8 ms, and p99.9 of 45.9, 51.1 and 43.0. Those were the fresh seeds 54 to 56. At 28c452bc, seeds 51 to 53 had given 43, 41 and 39, and 56, 51 and 47. The host was busier then, and release 0.5 was slower in those runs too, so not all of that gain is the code's. We took no new table of phases. [The estimators' work](the-estimators-work.md) has the profile that stands in the way: no function outside the solver is over 2.3% of a check, and each timestamp of the storm needs a second whole check.
