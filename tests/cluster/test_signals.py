@@ -364,12 +364,7 @@ def test_a_signal_follows_its_mrid_into_a_new_export(make_cluster, tmp_path):
     cluster = start(make_cluster("--grid", tmp_path / "first.zip", "--rate", 10))
     set_signals(cluster, "name,kind,bus,equipment,end\nSouth,interface,,line-s,1\nTown,injection,bar-s,,\n")
     watch = cluster.watch("--signals=all")
-
-    def is_loaded(record):
-        """The simulator's loads drift with the time of day, and here now and then to under 50 MW."""
-        return has_values(record) and values_in(record)["South"] > 50
-
-    before = watch.next(is_loaded)
+    before = watch.next(has_values)
 
     def export_with(name, old, new):
         cluster.run("model export", folder := tmp_path / name)
@@ -381,6 +376,15 @@ def test_a_signal_follows_its_mrid_into_a_new_export(make_cluster, tmp_path):
     assert refused.returncode == 1 and 'the signal "South"' in refused.stderr, refused.stderr
     assert export_with("renamed", "south/bar-s", "south/new").returncode == 0
     cluster.run("model activate", "renamed")
-    after = watch.next(lambda record: record["model"] != before["model"] and is_loaded(record))
-    for values in map(values_in, (before, after)):  # The line feeds that town alone, and loses little.
-        assert values["South"] == pytest.approx(-values["Town"], rel=0.05)
+    after = watch.next(lambda record: record["model"] != before["model"] and has_values(record))
+
+    def flows_of(record):
+        with Api(cluster).open("estimates", time=record["time"], flows="true") as answer:
+            first = json.loads(answer.readline() or "{}")
+        return first.get("time") == record["time"] and {one["name"]: one.get("mw") for one in first["flows"]}
+
+    for record in before, after:  # The simulator's loads drift with the time of day, so no size is certain.
+        values, flows = values_in(record), wait_for(lambda: flows_of(record), "its estimate to be saved")
+        assert values == pytest.approx({"South": flows["line-s"], "Town": flows["cap-s"]}, abs=0.05)
+        # The line feeds that town alone, and loses little.
+        assert values["South"] == pytest.approx(-values["Town"], rel=0.05, abs=0.5)
