@@ -49,7 +49,7 @@ TEST(AccessRecord, CountsEveryAccessOnceInBoundedRoomAndKeepsTheQuietUsersLines)
     std::ranges::shuffle(entries, random);
     Book book = blank_book(Volume::access);
     AccessRules rules;
-    for (const Entry& entry : entries) rules.take(entry, {Role::gateway, "gateway-1"}, book);
+    for (const Entry& entry : entries) rules.take(now, entry, {Role::gateway, "gateway-1"}, book);
     decltype(made) counted;
     std::map<std::pair<std::string, std::chrono::sys_days>, std::size_t> lines;
     for (const auto& [place, entry] : book.by_place()) {
@@ -102,16 +102,33 @@ TEST(AccessRecord, ACompromisedConcentratorNeitherSpeaksForOthersNorFillsAStore)
   AccessRules rules;
   const Identity liar{Role::concentrator, "concentrator-1"};
   book.merge(sign_in_at(new_year));
-  EXPECT_THROW(rules.take(sign_in_at(new_year + 1s), liar, book), Malformed);
+  EXPECT_THROW(rules.take(new_year + 1h, sign_in_at(new_year + 1s), liar, book), Malformed);
   Entry disguised = sign_in_at(new_year, liar.name, "eve");
   disguised.name = sign_in_at(new_year).name;
   disguised.updated = Instant::max();
-  rules.take(disguised, liar, book);
+  rules.take(new_year + 1h, disguised, liar, book);
   for (std::size_t line = 0; line < AccessRules::concentrators_lines_max + 100; ++line)
-    rules.take(sign_in_at(new_year + 1us * line, liar.name), liar, book);
+    rules.take(new_year + 1h, sign_in_at(new_year + 1us * line, liar.name), liar, book);
   EXPECT_EQ(book.by_place().size(), AccessRules::concentrators_lines_max + 2);
   EXPECT_NE(book.find({Topic::dropped, liar.name}), nullptr);
   EXPECT_EQ(access_in(*book.find(sign_in_at(new_year).key())).line.access.user, "ana");
+}
+
+TEST(AccessRecord, NoWriterCanPutTheFutureInDoubt) {
+  const Identity liar{Role::concentrator, "concentrator-1"};
+  const Instant far{std::chrono::sys_days{std::chrono::year{2200} / 1 / 1}}, now = new_year + 1h;
+  for (const bool is_past_its_cap : {false, true}) {
+    Book book = blank_book(Volume::access);
+    AccessRules rules;
+    for (std::size_t line = 0; is_past_its_cap && line < AccessRules::concentrators_lines_max; ++line)
+      rules.take(now, sign_in_at(new_year + 1us * line, liar.name), liar, book);
+    const Entry mark{.topic = Topic::dropped, .until = far, .updated = far};
+    rules.take(now, is_past_its_cap ? sign_in_at(far, liar.name) : mark, liar, book);
+    const Entry* kept = book.find({Topic::dropped, liar.name});
+    ASSERT_NE(kept, nullptr);
+    EXPECT_EQ(kept->until, now);
+    EXPECT_EQ(kept->updated, now);
+  }
 }
 
 TEST(AccessRecord, UsersTextStaysOnItsLine) {

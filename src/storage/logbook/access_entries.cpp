@@ -38,8 +38,9 @@ RecordedAccess access_in(const Entry& entry) {
   return recorded;
 }
 
-void AccessRules::take(const Entry& entry, const Identity& writer, Book& book) {
-  const auto note_lack = [&](Instant until) {
+void AccessRules::take(Instant now, const Entry& entry, const Identity& writer, Book& book) {
+  const auto note_lack = [&](Instant claimed) {
+    const Instant until = std::min(claimed, now);  // No line of the future can have been lost.
     book.merge({.topic = Topic::dropped, .name = writer.name, .until = until, .updated = until});
   };
   if (entry.topic == Topic::dropped) {  // The stores were away until the writer's memory was full.

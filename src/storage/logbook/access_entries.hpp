@@ -25,8 +25,8 @@ class AccessRules {
   // A concentrator may be compromised. This is several times what it would write in 90 days.
   static constexpr std::size_t concentrators_lines_max = 50'000;
 
-  // Throws Malformed unless it is the writer's own.
-  void take(const Entry& entry, const Identity& writer, Book& book);
+  // Throws Malformed unless it is the writer's own. No mark of lost lines reaches past `now`.
+  void take(Instant now, const Entry& entry, const Identity& writer, Book& book);
   // A line goes once it is past its time, and the book has as many later days. So no wrong clock can take it
   // early, and no writer's false dates can.
   void expire(Instant now, Book& book);

@@ -80,7 +80,7 @@ void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
   if (volume_ == Volume::access) {
     if (!is_node(from.role) || host_.identity_of(from) == nullptr)
       throw Malformed("a {} may not write the record of access", to_string(role));
-    access_rules_.take(put.entry, *host_.identity_of(from), book_);
+    access_rules_.take(now, put.entry, *host_.identity_of(from), book_);
     unsaved_puts_[from] = put.number;
     return;
   }
