@@ -423,6 +423,7 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [saved, ahead_of_clock, unknown_count, unknown]}
+        "429": {$ref: "#/components/responses/error"}
         default: {$ref: "#/components/responses/error"}
   /scan:
     get:

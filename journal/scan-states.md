@@ -70,3 +70,17 @@ A closed branch that reads no flow ties its ends' voltages together. When it was
 An idle branch with two or more misfits at its ends is now tried open. It stays open if that leaves two fewer, and its ends' voltages are two sigmas apart. One fewer would let a single meter that is stuck at nought open a line. All 17 then had every bus within three sigmas. Of 51 more trials, two had one bus beyond that, by 3.3 and 3.5 sigmas. The figures above for ACTIVSg2000 and the Polish 2383 didn't change.
 
 A scan that has such a branch is solved at least twice, and on a large grid with gross errors that may be most scans. The time above is from before this change. A branch with no analog of its own is never tried.
+
+## The same for every reader
+
+A review found that two readers could get different states of one scan, both without doubts. Scans were read after 1 s, stores took analogs for 5 s, and readers kept what they had first seen. A reader also fell back on an older estimate without saying that the newer one might only be late.
+
+| Option | Outcome |
+|---|---|
+| Read scans after 6 s | Not built. Every scan would be 5 s older, and it would rest on clocks. |
+| Close a second by each store's clock alone | Not enough. A store whose clock is behind takes what a reader has already missed. |
+| Readers close a second at the stores, and count only those that have | Chosen. It costs one more round trip. Stores also close by their clocks, so that one which wakes from a pause takes nothing that the others refused. |
+
+An item that fewer than three stores took in time can still be in one read and not in another. Ruling that out would take agreement on each second's items, which was not built. A store forgets its closings when it restarts, and closes the seconds that have ended by its clock instead.
+
+The limit on analogs was 1 MB a second, plus 256 bytes for each bus and branch. It is now four readings of every possible point in 4 s, which allows two feeders that each post everything every 2 s. By arithmetic, that is 1.9 MB a second in place of 7.4 for 11,000 buses and 14,000 branches, and 0.07 in place of 1.3 for 400 buses and 500 branches.

@@ -194,6 +194,47 @@ def test_posted_analogs_are_saved_and_never_held_over(site, tmp_path):
     assert api.open("analogs", body, CSV).status in (503, 504)
 
 
+def test_analogs_beyond_what_the_model_could_need_are_refused(site, tmp_path):
+    start(site, "--still")
+    api, case = Api(site, token=scada_token(site)), Case(site.folder / "grid.m")
+    points, rows = 3 * len(case.bus) + 4 * len(case.branch), true_analogs(site)
+
+    def post_times_the_points(times):
+        now = {"time": ago(0)}
+        write_rows(tmp_path / "analogs.csv", [now | rows[row % len(rows)] for row in range(times * points)])
+        return api.open("analogs", (tmp_path / "analogs.csv").read_bytes(), CSV)
+
+    refusal = post_times_the_points(6)
+    assert refusal.status == 429 and "than the model" in json.load(refusal)["error"]
+    assert post_times_the_points(2).status == 200
+    assert len(api.open("analogs").readlines()) == 1 + 2 * points
+
+
+def test_past_analogs_and_scans_are_in_the_record_of_access_and_polling_is_not(site):
+    scan, api = next_scan(start(site, "--analogs")), Api(site, token=operator_token(site))
+    for query in ({}, {"time": scan["time"]}):
+        assert [api.open(path, **query).status for path in ("scan", "analogs")] == [200, 200]
+
+    def reads():
+        lines = site.run("audit", "--access", "--json", check=False).stdout.splitlines()
+        found = {line["what"] for line in map(json.loads, lines) if line["kind"] == "read"}
+        return found if {"analogs", f"/api/v1/analogs time={scan['time']}"} <= found else None
+
+    assert {what for what in wait_for(reads, "the reads") if what.startswith("/api")} == {
+        f"/api/v1/{path} time={scan['time']}" for path in ("scan", "analogs")}
+
+
+def test_a_scan_is_in_doubt_if_a_later_estimate_may_be_missing(site, tmp_path):
+    scan = next_scan(start(site, "--still"), lambda one: one["counts"]["anchored"] > 0)
+    write_rows(tmp_path / "analogs.csv", [{"time": scan["time"]} | row for row in true_analogs(site)])
+    site.kill(*site.names("estimator"), *site.names("store")[:3])
+    found = site.run("history", "--from", later(scan["time"], -2), "--to", "now", check=False).stdout
+    last = max(one["time"] for one in map(json.loads, found.splitlines()) if one["type"] == "estimate")
+    done = site.run("case", "--at", later(last, 0.5), "--analogs", tmp_path / "analogs.csv",
+                    "--out", tmp_path / "case.m", check=False)
+    assert "incomplete" in done.stderr, done.stderr
+
+
 class AnalogServer(Server):
     """Has short floats at common address 1, which it sends in a scan. Point 1 is marked invalid."""
 

@@ -81,7 +81,8 @@ cases::Snapshot snapshot_of(const grid::ModelPtr& model, const client::Estimate&
   return snapshot;
 }
 
-std::optional<cases::Snapshot> archived_snapshot(archive::ArchiveReader& reader, Instant time) {
+std::optional<cases::Snapshot> archived_snapshot(archive::ArchiveReader& reader, Instant time,
+                                                 archive::Completeness* completeness) {
   const site::SitePtr site = reader.site();
   const Slot last = site->settings.rate.at_or_before(time + 1us);  // Printed times are rounded.
   std::optional<client::Estimate> best;
@@ -96,15 +97,16 @@ std::optional<cases::Snapshot> archived_snapshot(archive::ArchiveReader& reader,
           best = estimate;
           its_model = model;
         });
-    // A missing estimate shows in the time of the one that is found.
-    std::ignore =
+    const archive::Completeness read =
         reader.read_estimates({first, last + 1}, [&](Slot slot, std::uint32_t version, ByteView bytes) {
           if (version > 1 || retelling.add(bytes)) return;
           throw Error("the estimate of {} names a model that this site doesn't know",
                       format_time(site->settings.rate.time_of(slot)));
         });
     retelling.finish();
-    if (best && is_whole(*best)) break;
+    // That one was decided, so no other reader can find another.
+    if (best && is_whole(*best) && best->slot == last) break;
+    if (completeness != nullptr && first != last) completeness->add(read);
   }
   return best ? std::optional(snapshot_of(its_model, *best)) : std::nullopt;
 }

@@ -23,11 +23,14 @@ archive::Completeness ScanReader::read_analogs(archive::ArchiveReader& stores, I
   });
 }
 
-void ScanReader::read_estimates(archive::ArchiveReader& stores, Instant from, Instant until) {
+archive::Completeness ScanReader::read_estimates(archive::ArchiveReader& stores, Instant from,
+                                                 Instant until) {
+  archive::Completeness completeness;
   for (Instant second = std::max(from, traced_until_); second < until; second += 1s) {
-    if (const auto estimate = archived_snapshot(stores, second)) disturbances_.add(*estimate);
+    if (const auto estimate = archived_snapshot(stores, second, &completeness)) disturbances_.add(*estimate);
     traced_until_ = second + 1s;
   }
+  return completeness;
 }
 
 scan::Scanner& ScanReader::scanner_for(const cases::Snapshot& estimate, double model_error) {
@@ -48,7 +51,7 @@ Scan ScanReader::scan_at(archive::ArchiveReader& stores, Instant time, const Ana
     traced_until_ = Instant::min();
   }
   Scan scan{time};
-  std::optional<cases::Snapshot> estimate = archived_snapshot(stores, time);
+  std::optional<cases::Snapshot> estimate = archived_snapshot(stores, time, &scan.completeness);
   if (!estimate) {
     stores.forget_failures();
     return scan;
@@ -63,13 +66,13 @@ Scan ScanReader::scan_at(archive::ArchiveReader& stores, Instant time, const Ana
   if (analogs != nullptr) {
     take(*analogs);
   } else {
-    scan.completeness = read_analogs(stores, from, whole_second(time));
+    scan.completeness.add(read_analogs(stores, from, whole_second(time)));
     for (const auto& [second, batches] : batches_) std::ranges::for_each(batches, take);
   }
   if (fresh.empty()) {
     scan.state = scan::without_analogs(*std::move(estimate));
   } else {
-    read_estimates(stores, from, time);
+    scan.completeness.add(read_estimates(stores, from, time));
     scan::Scanner& scanner = scanner_for(*estimate, stores.site()->settings.model_error);
     const scan::Calm calm = disturbances_.calm_before(*estimate);
     scan.state = scanner.scan(*std::move(estimate), fresh, calm);

@@ -7,15 +7,15 @@
 namespace meridian::scans {
 
 constexpr Duration scan_interval = 4s;  // Scans are at its whole multiples.
-// By then a scan's estimate, and the analogs that arrived before it, have reached the stores.
-constexpr Duration scan_delay = 1s;
+// By then a scan's estimate has as a rule reached the stores, and they take no more analogs for it.
+constexpr Duration scan_delay = archive::analogs_close_after;
 
 constexpr Instant scan_at_or_before(Instant time) { return time - time.time_since_epoch() % scan_interval; }
 
 struct Scan {
   Instant time;
   std::optional<scan::ScanState> state;  // None if the archive has no estimate of the second up to then.
-  archive::Completeness completeness;    // Of the analogs.
+  archive::Completeness completeness;    // Of the analogs and the estimates.
 };
 
 // A scan state is a function of the archive: of the estimate at its time, the analogs that had arrived by
@@ -30,7 +30,7 @@ class ScanReader {
 
  private:
   archive::Completeness read_analogs(archive::ArchiveReader& stores, Instant from, Instant until);
-  void read_estimates(archive::ArchiveReader& stores, Instant from, Instant until);
+  archive::Completeness read_estimates(archive::ArchiveReader& stores, Instant from, Instant until);
   scan::Scanner& scanner_for(const cases::Snapshot& estimate, double model_error);
 
   Duration age_max_;

@@ -1,7 +1,5 @@
 #include "scans/stored_analogs.hpp"
 
-#include "archive/analog_blocks.hpp"
-
 namespace meridian::scans {
 namespace {
 
@@ -60,14 +58,21 @@ bool fits(const scan::Analog& analog, const grid::Network& network) {
          analog.branch < std::ssize(network.branches) && std::isfinite(analog.sigma);
 }
 
-bool save_analogs(archive::ArchiveReader& stores, const grid::Model& model, Instant arrival,
-                  std::span<const scan::Analog> analogs) {
-  const Instant filed_at = std::chrono::floor<std::chrono::seconds>(arrival);
+archive::AnalogsFate save_analogs(archive::ArchiveReader& stores, const grid::Model& model,
+                                  const std::function<Instant()>& clock,
+                                  std::span<const scan::Analog> analogs) {
+  using enum archive::AnalogsFate;
+  constexpr int tries_max = 2;  // The first may have spent its second on making links.
   for (std::size_t first = 0; first < analogs.size(); first += analogs_an_item) {
     const auto part = analogs.subspan(first, std::min(analogs_an_item, analogs.size() - first));
-    if (!archive::save_analog_item(stores, arrival, encode_analogs(model.hash, filed_at, part))) return false;
+    archive::AnalogsFate fate = too_late;
+    for (int tries = 0; fate == too_late && tries < tries_max; ++tries) {
+      const Instant filed_at = std::chrono::floor<std::chrono::seconds>(clock());
+      fate = archive::save_analog_item(stores, filed_at, encode_analogs(model.hash, filed_at, part));
+    }
+    if (fate != saved) return fate;
   }
-  return true;
+  return saved;
 }
 
 }  // namespace meridian::scans

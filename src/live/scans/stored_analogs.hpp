@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/reader/reader.hpp"
+#include "archive/analog_blocks.hpp"
 #include "scan/analogs.hpp"
 
 namespace meridian::scans {
@@ -11,9 +11,10 @@ struct AnalogBatch {
   std::vector<scan::Analog> analogs;
 };
 
-// True once three machines have synced them all. A repeat does no harm.
-bool save_analogs(archive::ArchiveReader& stores, const grid::Model& model, Instant arrival,
-                  std::span<const scan::Analog> analogs);
+// Files them under the time that `clock` gives as each part goes out. A repeat does no harm.
+archive::AnalogsFate save_analogs(archive::ArchiveReader& stores, const grid::Model& model,
+                                  const std::function<Instant()>& clock,
+                                  std::span<const scan::Analog> analogs);
 
 Bytes encode_analogs(const Digest& model, Instant filed_at, std::span<const scan::Analog> analogs);
 AnalogBatch decode_analogs(ByteView body, Instant filed_at);  // Throws Malformed.

@@ -5,22 +5,30 @@
 
 namespace meridian::archive {
 
-bool save_analog_item(ArchiveReader& stores, Instant arrival, ByteView body) {
+AnalogsFate save_analog_item(ArchiveReader& stores, Instant arrival, ByteView body) {
   const site::Site& site = *stores.site();
   const std::vector<NodeId>& members = site.shards.front().stores;
   const Bytes item = encode(Item{.slot = analog_slot(site.settings.rate, arrival), .body = body});
   const Write write{{{.id = 1, .content = Content::analogs, .items = item}}};
   MachineCount synced(site);
+  AnalogsFate fate = AnalogsFate::unsaved;
   for (const auto& [store, written] :
        stores.ask_all<Written>({members.begin(), members.end()}, write, ArchiveReader::Patience::brief)) {
-    if (written.answers.size() == 1 && written.answers.front().answer == Answer::synced) synced.add(store);
+    if (written.answers.size() != 1 || written.answers.front().answer != Answer::synced) continue;
+    if (const std::vector<Refusal>& refusals = written.answers.front().refusals; refusals.empty()) {
+      synced.add(store);
+    } else {
+      const bool is_late = refusals.front().outcome == Outcome::too_old;
+      if (fate != AnalogsFate::too_many) fate = is_late ? AnalogsFate::too_late : AnalogsFate::too_many;
+    }
   }
-  if (!synced.enough()) stores.forget_failures();
-  return synced.enough();
+  if (synced.enough()) return AnalogsFate::saved;
+  stores.forget_failures();
+  return fate;
 }
 
 Completeness read_analog_items(ArchiveReader& stores, std::span<const Slot> slots,
-                               const std::function<void(const Item&)>& visit) {
+                               const std::function<void(const Item&)>& visit, Seconds seconds) {
   if (slots.empty()) return {};
   constexpr auto brief = ArchiveReader::Patience::brief;
   const site::Shard& shard = stores.site()->shards.front();
@@ -38,6 +46,12 @@ Completeness read_analog_items(ArchiveReader& stores, std::span<const Slot> slot
                                                                                      : Witness::unsure;
     if (listing.expired) completeness.doubts.insert(Completeness::deleted);
     asked.insert(store);
+  }
+  if (seconds == Seconds::closed) {
+    auto replies = stores.ask_all<AnalogsClosed>(asked, CloseAnalogs{3, {slots.begin(), slots.end()}}, brief);
+    for (const NodeId store : asked) {
+      if (!replies[store].are_closed) witnesses[store] = Witness::silent;
+    }
   }
   for (const Slot slot : slots) {
     FetchedBlock fetched{{window_of(slot), analog_stream(slot)}};

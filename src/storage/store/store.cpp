@@ -76,7 +76,10 @@ class Store final : public node::Node {
               [this] { return segment_store_.damage_standing(); });
   }
 
-  void on_start(Instant now) override { on_wake(now); }
+  void on_start(Instant now) override {
+    intake_.analog_gate().on_start(now);
+    on_wake(now);
+  }
   void on_stop() override { coverage_.on_stop(reserve_.for_segments()); }
 
   void on_link_up(Instant now, node::Peer peer) override {
@@ -111,6 +114,9 @@ class Store final : public node::Node {
     switch (kind_of(message)) {
       case archive::Write::kind:
         return intake_.on_write(now, from, decode<archive::Write>(message));
+      case archive::CloseAnalogs::kind:
+        if (!may_read) break;
+        return close_analogs(now, from, decode<archive::CloseAnalogs>(message));
       case wire::StoreAudit::kind:
         if (from.role == Role::concentrator)
           return intake_.on_audit(now, from, decode<wire::StoreAudit>(message));
@@ -441,6 +447,12 @@ class Store final : public node::Node {
     loss_teller_.on_link_down(peer);
     for (Exchange* exchange : exchanges()) exchange->on_link_down(static_cast<NodeId>(peer.id));
     surplus_.void_evidence();
+  }
+
+  void close_analogs(Instant now, node::Peer from, const archive::CloseAnalogs& request) {
+    if (host_.queued_bytes(from) > unread_reply_bytes_max)
+      throw Malformed("a reader asks without reading the replies");
+    host_.send(from, archive::AnalogsClosed{request.id, intake_.analog_gate().close(now, request.slots)});
   }
 
   void serve(Instant now, node::Peer from, ByteView request) {

@@ -24,7 +24,7 @@ void AnalogFeed::play(const std::stop_token& stop, const Credential& credential)
         stores.emplace(site, archive::dial_with(site, credential));
       const WorldPtr world = world_;
       const std::vector<scan::Analog> analogs = meters.read(*world, wall_clock());
-      if (!scans::save_analogs(*stores, world->model(), wall_clock(), analogs))
+      if (scans::save_analogs(*stores, world->model(), wall_clock, analogs) != archive::AnalogsFate::saved)
         log::warn("three stores have not saved SCADA's analogs");
     } catch (const Error& error) {
       log::warn("SCADA's analogs are not played: {}", error.what());

@@ -333,9 +333,13 @@ class Frontend final : public node::Frontend {
   }
 
   void note_read(const net::HttpExchange& exchange, const Identity& user) const {
-    constexpr std::array of_the_archive{"/api/v1/readings", "/api/v1/estimates", "/api/v1/trend",
-                                        "/api/v1/analogs", "/api/v1/scan"};
-    if (exchange.method != "GET" || std::ranges::count(of_the_archive, exchange.path) == 0) return;
+    constexpr std::array of_the_archive{"/api/v1/readings", "/api/v1/estimates", "/api/v1/trend"};
+    // Without a time these give the present, as a live stream does, and consoles poll for it.
+    constexpr std::array of_any_time{"/api/v1/analogs", "/api/v1/scan"};
+    const bool reads_the_past =
+        std::ranges::count(of_the_archive, exchange.path) > 0 ||
+        (std::ranges::count(of_any_time, exchange.path) > 0 && exchange.query.contains("time"));
+    if (exchange.method != "GET" || !reads_the_past) return;
     // The span comes first, as a long text is cut.
     std::string span, rest;
     for (const auto& [name, value] : exchange.query)

@@ -16,8 +16,9 @@ void get_analogs(const Request& request, Answer& answer) {
   std::string text;
   tables::CsvWriter table(tables::CsvWriter::append_to(text),
                           {"time", "quantity", "bus", "to_bus", "circuit", "value", "sigma"});
-  const archive::Completeness completeness =
-      archive::read_analog_items(answer.archive(), slots, [&](const archive::Item& item) {
+  const archive::Completeness completeness = archive::read_analog_items(
+      answer.archive(), slots,
+      [&](const archive::Item& item) {
         const scans::AnalogBatch batch = scans::decode_analogs(
             item.body, std::chrono::floor<std::chrono::seconds>(rate.time_of(item.slot)));
         const grid::ModelPtr model =
@@ -34,7 +35,8 @@ void get_analogs(const Request& request, Answer& answer) {
                     branch == nullptr ? "" : branch->circuit, static_cast<float>(analog.value),
                     static_cast<float>(analog.sigma));
         }
-      });
+      },
+      archive::Seconds::so_far);
   if (!completeness.complete()) throw HttpError(503, *completeness.doubts.begin());
   table.finish();
   answer.write("text/csv", text);
@@ -58,7 +60,15 @@ void post_analogs(const Request& request, Answer& answer) {
   const std::size_t ahead =
       std::erase_if(analogs, [&](const scan::Analog& analog) { return analog.time > now + ahead_max; });
   archive::ArchiveReader& stores = answer.archive();
-  if (!scans::save_analogs(stores, *model, request.now(), analogs))
+  const archive::AnalogsFate fate =
+      scans::save_analogs(stores, *model, [&] { return request.now(); }, analogs);
+  if (fate == archive::AnalogsFate::too_many)
+    throw HttpError(
+        429,
+        fmt::format("these are more analogs than the model could need: the stores take {} readings "
+                    "of each of its points in {} s, from all senders together. Send fewer, or less often",
+                    archive::analog_tables_a_period, archive::analog_ration_period / 1s));
+  if (fate != archive::AnalogsFate::saved)
     throw HttpError(504,
                     "three stores have not saved these analogs. They may still take effect, and it is safe "
                     "to send them again");

@@ -19,12 +19,13 @@ std::optional<node::Access> read_asked_by(ByteView request, const site::Site& si
     read.data_until = std::max(read.data_until, start_of(until));
   };
   const auto add_blocks = [&](const archive::FetchBlocks& fetch) {
-    bool has_frames = false;
+    bool has_frames = false, has_analogs = false;
     for (const archive::BlockKey& key : fetch.keys) {
       add(key.window, std::min(key.window, archive::window_end - 1) + 1);
       has_frames |= key.stream < archive::estimate_streams || archive::holds_sightings(key.stream);
+      has_analogs |= archive::holds_analogs(key.stream);
     }
-    read.what = has_frames ? "frames" : "estimates";
+    read.what = has_frames ? "frames" : has_analogs ? "analogs" : "estimates";
   };
   switch (kind_of(request)) {
     case archive::FetchBlocks::kind:

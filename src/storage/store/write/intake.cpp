@@ -22,6 +22,7 @@ constexpr std::size_t unanswered_per_writer_max = 16 << 10;
 constexpr std::size_t frame_parcel_bytes_max = 256 << 10;
 constexpr std::size_t estimate_bytes_max = 4 << 20;
 constexpr std::size_t late_parcels_per_writer_max = 32;
+constexpr Duration analogs_ahead_max = 5s;
 constexpr Duration timely_within = 1s;
 constexpr Duration step_doubted_for = 24h;
 // For one parcel.
@@ -186,7 +187,7 @@ void Intake::take_estimate(Instant now, node::Peer from, const archive::Parcel& 
   next_commit_[from].written.answers.push_back({parcel.id, Answer::synced});
 }
 
-// They are filed by their arrival, so their block is always open, and its limit bounds their rate.
+// They are filed by their arrival, so their block is always open.
 void Intake::take_analogs(Instant now, node::Peer from, const archive::Parcel& parcel) {
   const auto sent = decode<archive::Item>(parcel.items);
   const SlotRate rate = site_->settings.rate;
@@ -196,13 +197,16 @@ void Intake::take_analogs(Instant now, node::Peer from, const archive::Parcel& p
   const archive::Item item{.slot = sent.slot, .body = sent.body};
   const BlockKey key{archive::window_of(item.slot), archive::analog_stream(item.slot)};
   const archive::Block* block = open_.find(key);
+  const auto refuse = [&](Outcome outcome) {
+    host_.send(from, archive::Written{{{parcel.id, Answer::synced, {{0, outcome}}}}});
+  };
+  // Even one that it has: repair may have brought that since a reader asked.
+  if (analog_gate_.is_closed(now, item.slot)) return refuse(Outcome::too_old);
   if (block == nullptr || !block->contains(item)) {
-    const std::size_t bytes = (block != nullptr ? block->content_bytes() : 0) + item.body.size();
-    if (std::chrono::abs(now - rate.time_of(item.slot)) > archive::analogs_filed_within ||
-        !open_.is_live(now, key.window) || keeper_.is_restoring(item.slot) ||
-        bytes > archive::analog_bytes_a_second(site_->models.largest().network) ||
-        (block != nullptr && block->size() >= archive::analog_items_a_second))
+    if (rate.time_of(item.slot) > now + analogs_ahead_max || !open_.is_live(now, key.window) ||
+        keeper_.is_restoring(item.slot))
       return answer_now(from, parcel.id, Answer::busy);
+    if (!analog_gate_.charge(item, block)) return refuse(Outcome::over_cap);
     insert(now, key.stream, item, nullptr);
   }
   next_commit_[from].written.answers.push_back({parcel.id, Answer::synced});

@@ -4,6 +4,7 @@
 
 #include "store/keeper.hpp"
 #include "store/write/admission.hpp"
+#include "store/write/analog_gate.hpp"
 #include "store/write/frame_audits.hpp"
 #include "store/write/moved_frames.hpp"
 
@@ -21,6 +22,7 @@ class Intake {
   void on_link_down(node::Peer peer);
   void on_wake(Instant now);
   void on_site();
+  AnalogGate& analog_gate() { return analog_gate_; }
   [[nodiscard]] bool has_taken_timely_frame() const { return has_taken_timely_frame_; }
 
  private:
@@ -88,6 +90,7 @@ class Intake {
   node::Worker& loader_;
   FrameAudits audits_;
   Admission admission_;
+  AnalogGate analog_gate_{site_};
   MovedFrames moved_;
   bool has_taken_timely_frame_ = false;
   FormerRouteReader former_routes_;
