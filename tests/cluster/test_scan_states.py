@@ -114,6 +114,7 @@ def test_a_scan_state_is_true_is_read_back_and_becomes_a_case(site, tmp_path):
 
 def test_analogs_are_copied_again_when_disks_are_lost(site):
     stores = site.names("store")
+    wait_for(lambda: all(site.report(store)["caught_up"] for store in stores), "the stores to catch up")
     site.kill(*stores[:2])
     scan = next_scan(start(site, "--analogs"))
     site.start(*stores[:2])
