@@ -1,10 +1,92 @@
 # The last check
 
+## Release 0.6, at b2221afa
+
+A model that didn't write the code recorded clients while nodes failed under load, and held the records against the promises. [The promises](../docs/promises.md#the-last-check) have the main figures. No run lost an acknowledged frame or gave a wrong estimate. Promises about time broke, and some reads doubted more than the manual says. Later commits weren't checked.
+
+### What ran
+
+The scripts aren't in this repository. The checker sees only a record: the simulator's list of frames and acknowledgements, each subscriber's lines, the reads made under faults, and the archive at the end. Ten faults were planted in copies of two runs' records, and it caught each. They were a lost frame, a doubled frame, a gap, another digest, other content, unnamed stations, lost versions, a bus outside its bound, a guessed bus and a lost line of access.
+
+Each site had five machines in three zones, as processes in one network namespace. Packet filters made the cuts, and libfaketime the wrong clocks. A power cut shut down a machine's ext4 file system without a flush, after a second of slow syncs. All files were in memory. Four to seven copies of `watch` ran, with and without differences, and on the small sites one of them was paused every 9 s. Exports, history and `audit --access` were read throughout.
+
+| Site | Seed | Seconds | Faults, in order |
+|---|---|---|---|
+| 11,000 buses in the storm, at 180,000 frames a second | 7410 | 192 | A machine cut off and frozen, gateways failing in turn, a machine killed, a zone cut off, ten cores for all nodes, two empty disks, every node killed |
+| Power cuts, with 12 plain devices | 7401 | 179 | Power cuts of one, two, three and five machines, twice with two disks lost, among slow, stalled, empty and old disks |
+| Clocks and cuts, with 12 plain devices | 7402 | 166 | One to five clocks off by 60 ms to an hour, also across restarts, among seven kinds of cut and loss. Then stuttering nodes, and one core for all. |
+| Three cells in two groups, with SCADA | 7403 | 206 | Gateways, stuttering, a zone, empty, old and full disks, a restore with `readmit`, one core, every node killed |
+| Upgraded from 0.5, with 12 plain devices | 7404 | 181 | `upgrade` under stations and subscribers of 0.5, each machine restarted, a kill, empty disks, a zone, gateways, every node killed |
+| Three phases and one path | 7405 | 189 | Stuttering stores and concentrators, slow and stalled disks, a cut, old disks, power cuts with two disks lost |
+
+The large site ran first, while an earlier run's record was being checked. The five small ones then ran side by side, on five or ten cores each.
+
+| Further rules | Full size | Small sites |
+|---|---|---|
+| An export under faults that exits with 0 has each frame acknowledged before it | 0 of 59,211 | 0 of 903,744 |
+| A delivered version is in history, or history says that it may not be | 0 of 15,477 | 0 of 155,484 |
+| Every honest frame is archived in the end | 0 of 30,144,701 | 0 of 6,444,401 |
+| No forgery is exported as verified | 0 of 3,588,647 | 0 of 737,958 |
+| A bus is within its loose bound | 0 of 2,604,996 | 0 of 1,385,822 |
+| A line of access that was listed is in each later complete listing | 0 of 112 | 0 of 468 |
+| A window reads as complete, unless it was written or backfilled within about 20 s of a crash of most stores, or lies before a restore or the site's start | **2 of 26** | **1 of 124** |
+
+History lacked 31 delivered versions after power cuts of all machines, and 5,549 after the restore. It marked them all as unknown. Plain devices lost 6,519 frames around faults of two or more machines, which is a stated limit.
+
+### What failed
+
+- **A listed line of access was lost** in a trial run at `c9842401`. Three machines' syncs stalled, a user read, and `audit --access` listed that. The other two machines then lost their disks, and the three lost power. Stores answer from memory, so a line is listed before three have synced it. This stays as a limit, and the runs above leave that fault out.
+- **The upgrade marked history as unknown**, though the manual says that it stays whole. That happened in both runs, for 2.4 and 3.2 s and at a few single timestamps. No version was missing. The cause wasn't traced.
+- **Other doubts were wider than the manual's.** Three windows of frames, up to 47 s before a crash of all stores, read as possibly incomplete and lacked nothing. Stores had been stalled or catching up in between. Two machines that lost their disks about 16 s after a power cut of three left 12 marks of unknown history. Power cuts of one machine and then two others, 7 s after the first one's restart, left 15 s unknown, which the manual allows.
+- **A zone's cut cost 19 stations for its whole 4 s** on the upgraded site, so 207 first estimates lacked a twentieth more of the buses. Two machines had lost their disks 17 s before. Those stations, which were of 0.5, may still have been on spares, with both paths in that zone. This wasn't traced.
+- **At full size, timestamps were skipped in every phase but the last.** They were 15 of 284 before any fault, 5 at a cut, 10 at a freeze, 28 at a kill, 32 at the zone's cut and 46 at the loss of two disks. After all nodes were killed, the last skip came 28.5 s after their start, while the stores took 42 s to catch up. The machine had no idle core, so the record doesn't divide this between the product and its host.
+- **The simulator died of SIGTERM** once without closing its record, because a thread had started before the signals were blocked. That was fixed.
+
+### The overloaded runs
+
+Five more runs shared the machine with builds and tests, so their times aren't judged. Four were of the first four small sites at `2a083274`, with seeds 7301 to 7304, at load averages of 300 to 550. The fifth was the first run at full size, with seed 7400. A mistake in the script's scheduling left a third of the cores to compilers, and its stations left out up to about half of their frames. It skipped 1,922 of 7,727 timestamps, and was repeated with that mistake mended.
+
+All five held every rule of content, over 22,972,394 acknowledged frames. Two ended with a backlog of unacknowledged frames at the stations, so not every frame was archived. After the overloaded restore, history was marked as unknown in spans up to 135 s before the backup. That wasn't traced, and didn't recur on the quieter machine.
+
+### Mistakes of the checker
+
+- It took a station that version 1 had excluded as `not seen to move` for one that was used, and so blamed a correction that named it as missing.
+- It wanted complete reads from before a site's first start, and of windows that were being backfilled when all stores crashed. The manual promises neither.
+
+### What the check can't see
+
+- P4 was checked only for buses that no sent reading or zero injection touches, and not by rank. Values were checked at every 31st timestamp, and P3 only for whole stations.
+- It didn't apply the benchmarks' test of a usable estimate, nor check that frames which came by t + 170 ms are in a version by the deadline.
+- At full size there were no wrong clocks, lost unsynced writes, devices or cells.
+- It didn't try separate machines, narrow links, retention, model and roster changes, events, scan states, agents, STTP, HTTP, Python or the console.
+- Each fault struck once or twice, so rare failures would be missed.
+
 ## Release 0.4, at 802fb35f
 
-A model that didn't write the code recorded clients while nodes failed under load, and held the record against the promises. There was one run on each of three sites. Seeds, faults and sizes were fixed beforehand, and no run was repeated. [The promises](../docs/promises.md#the-last-check) have the main figures.
+A model that didn't write the code recorded clients while nodes failed under load, and held the record against the promises. There was one run on each of three sites. Seeds, faults and sizes were fixed beforehand, and no run was repeated.
 
 Every safety rule of [the history checker](../docs/develop/history-checker.md) held. Two added rules broke: `replay` didn't confirm 13 estimates, and some frames' delays read differently after the upgrade. Each run broke rules of time.
+
+| Promise | Full size | Three cells | Upgraded |
+|---|---|---|---|
+| P1: one first record for each timestamp, in order | 0 of 149,819 | 0 of 246,734 | 0 of 89,523 |
+| P1: a version is the same everywhere | 0 of 479,103 | 0 of 628,931 | 0 of 308,466 |
+| P2: an acknowledged frame is archived exactly once | 0 of 46,475,763 | 0 of 3,816,648 | 0 of 4,336,791 |
+| P3: a silent station is named | 0 of 2,502,390 | 0 of 326,628 | 0 of 243,776 |
+| P3: a frame with a bad signature isn't used | Not tried | 0 of 32,556 | 0 of 20,694 |
+| P4: an undetermined bus has no value | 0 of 1,227,825 | 0 of 87,599 | 0 of 87,892 |
+| P5: a record comes within 250 ms, through the client library | **1,072 of 41,931**, the latest after 1.0 s | **105 of 77,180** | **27 of 26,493** |
+| P6: a bus is within its bound | 0 of 5,017,236 | 0 of 351,386 | 0 of 419,732 |
+| No timestamp is skipped [where none may be](../docs/promises.md#under-faults) | 0 of 10,251 | 0 of 7,410 | 0 of 8,214 |
+| Estimates resume within 10 s of a restart of all nodes, and keep coming | 5.4 s, but **89 skips after 10 s** | 5.0 s | 4.8 s |
+| Estimates are usable, except in a recovery's first 10 s | **8 of 11,953** | **5 of 7,926** | **2 of 8,222** |
+| Frames that come within 170 ms are in a version within 250 ms | **112 of 10,253** | 0 of 7,413 | 0 of 8,222 |
+| Acknowledgements go on while three stores work | 0 of 9,960 | 0 of 7,413 | 0 of 7,731 |
+| An estimate has each SCADA report that is 1.5 s old, or says that it may not | Not tried | 0 of 90,230 | 0 of 50,650 |
+| Each event is kept, with the same id and acknowledgement at every gateway | Not tried | 0 of 8 | 0 of 5 |
+| `replay` confirms each estimate | Not tried | **13 of 22,116** | 0 of 9,538 |
+
+At full size, records came late while the site lost or regained most of its nodes, and for a second at a change of the model. That change also left most buses without a value at about five timestamps. The 13 estimates that `replay` didn't confirm were right, and today's `replay` confirms them.
 
 ### What ran
 
