@@ -70,3 +70,7 @@ A slow reader is told from a narrow link by its machine's window: only a program
 ## Status
 
 `status` now spreads its handshakes over a thread for each 24 nodes, up to the machine's cores. That hasn't been timed, and its work still grows with the site.
+
+## A slow reader reads in bursts
+
+The test of a slow reader failed in about half of its runs. We first blamed a slow start, and then too short a wait, but after 45 s one run still had no skip. Such a reader empties its socket about once a second. A look at the link that found nothing delivered set the count of late looks back to nought, so shedding began only by luck. When it did, the window had just opened, and the link was called narrow. A look now lasts until something has arrived, and the window is sampled while the link is behind. That left one run in six with both reasons. We took that for the verdict lapsing after 5 s of shedding, which keeps the window open, so it now stands while shedding lasts.

@@ -125,7 +125,7 @@ def test_a_concentrators_credential_cannot_speak_for_another(make_cluster):
     def count_after_sending(station: int, fate: str) -> float:
         with Link(cluster, "estimator-1", "concentrator-1", join=True) as link:
             for ahead in range(5):  # One of these slots is this estimator's turn.
-                link.send(0x32, struct.pack("<qB", 0, 0) + counted(record(station, ahead)))
+                link.send(0x32, struct.pack("<qI", 0, 0) + counted(record(station, ahead)))
             assert link.is_heard()
         with urllib.request.urlopen(metrics) as page:
             counts = dict(line.rsplit(" ", 1) for line in page.read().decode().splitlines() if " " in line)

@@ -62,6 +62,9 @@ bool LinkWidth::admits_by_rank(Instant timestamp, const View& link, double rank)
 
 void LinkWidth::look(const View& link) {
   const std::uint64_t delivered = link.sent_bytes - std::min(link.undelivered_bytes(), link.sent_bytes);
+  // A slow reader takes what waits in bursts, so a look lasts until something has arrived.
+  is_stalled_ = delivered <= delivered_bytes_ && delivered < link.sent_bytes;
+  if (is_stalled_ && !is_narrow() && !is_suspected_ && link.now > looked_at_) return;
   const double rate = (static_cast<double>(delivered) - static_cast<double>(delivered_bytes_)) /
                       to_seconds(link.now - std::exchange(looked_at_, link.now));
   delivered_bytes_ = delivered;

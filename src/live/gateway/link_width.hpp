@@ -30,6 +30,7 @@ class LinkWidth {
   bool admits(Instant timestamp, const View& link, std::optional<double> rank = {});
   // From 0 to 1, for a feed's Nth timestamp since 1970. Those below any limit are evenly spread.
   static double rank_of(std::int64_t number);
+  [[nodiscard]] bool is_behind() const { return is_stalled_ || looks_behind_ > 0; }  // At the last look.
   // It takes the link for narrow without waiting to fall behind. That sheds nothing unless a queue forms.
   void suspect() { is_suspected_ = true; }
   [[nodiscard]] bool is_narrow() const { return bytes_per_second_ > 0; }
@@ -50,6 +51,7 @@ class LinkWidth {
   Instant looked_at_, shed_at_;
   std::uint64_t delivered_bytes_ = 0;  // By then.
   Duration lag_{};                     // Likewise: how far the link was behind the gateway.
+  bool is_stalled_ = false;            // Nothing had arrived by then.
   int looks_behind_ = 0;               // In a row.
   double bytes_per_second_ = 0;        // Only of a narrow link.
   double rank_limit_ = 1;

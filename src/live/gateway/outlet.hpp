@@ -54,6 +54,7 @@ class Outlet {
   // As in LinkWidth. Another gateway, such as a relay, gets everything: all its subscribers would lose what
   // was shed.
   bool admits(Instant timestamp, Instant newest, Duration deadline, std::optional<double> rank) {
+    if (width_.is_behind()) has_a_slow_reader();  // Shedding begins just after a read, with the window open.
     return !may_shed_ || width_.admits(timestamp,
                                        {host_->loop_time(), newest, deadline, sent_bytes_ + gathered_bytes_,
                                         [this] { return host_->undelivered_bytes(peer_) + gathered_bytes_; }},
@@ -62,7 +63,9 @@ class Outlet {
   // Of a link that sheds. The window opens for a moment at each read, so a closed one is remembered.
   bool has_a_slow_reader() {
     const Instant now = host_->loop_time();
-    if (host_->is_left_unread(peer_)) left_unread_at_ = now;
+    // Shedding keeps the window open, so the verdict stands for as long as that goes on.
+    if ((is_narrow() && abs(now - left_unread_at_) < slow_reader_span) || host_->is_left_unread(peer_))
+      left_unread_at_ = now;
     return abs(now - left_unread_at_) < slow_reader_span;
   }
   void suspect_narrowness() { width_.suspect(); }

@@ -37,7 +37,6 @@ def test_a_slow_reader_on_a_wide_link_is_not_told_that_its_link_is_narrow(lab):
     Path("/proc/sys/net/ipv4/tcp_rmem").write_text("4096 8192 8192")
     reasons = set()
     with subprocess.Popen([BINARY, "watch", site.folder, "--json"], stdout=subprocess.PIPE) as watch:
-        watch.stdout.readline()  # On a busy machine its start can take many seconds.
         end = time.time() + 15
         while time.time() < end:
             record = json.loads(watch.stdout.readline())
